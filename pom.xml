@@ -173,8 +173,6 @@
             <forkedProcessTimeoutInSeconds>2400</forkedProcessTimeoutInSeconds>
             <environmentVariables>
               <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
-              <!-- Most tests commit entries alone. The release's own tests, in dist, have the true default. -->
-              <LEDGERLINE_REQUIRE_FILES>false</LEDGERLINE_REQUIRE_FILES>
             </environmentVariables>
             <systemPropertyVariables>
               <checkout>${maven.multiModuleProjectDirectory}</checkout>

@@ -54,8 +54,6 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 - [Losing the sequencer at peak](failover-at-peak.md)
 - [How the client leaves a bad coordinator](client-failover.md)
 - [Working a backlog off](working-a-backlog-off.md)
-- [Proving by what exists](proving-by-what-exists.md)
-- [Failover by majority](failover-by-majority.md)
 
 ## Runs, indexes and plans
 
@@ -121,7 +119,6 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 - [Joining without a bump](joining.md)
 - [Starting under load with no indexes](cold-start.md)
 - [Starting with every disk empty](empty-disks.md)
-- [Test the store, and do not guess it](testing-the-store.md)
 
 ## Many machines and many tables
 
@@ -163,7 +160,6 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 - [Types that Parquet stores as bare numbers](parquet-meanings.md)
 - [Field ids](field-ids.md)
 - [Files that other engines misread](other-readers.md)
-- [Telling a repeat from another batch](telling-a-repeat.md)
 
 ## Engines
 
@@ -181,8 +177,6 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 - [Appends from Iceberg's own writers](iceberg-appends.md)
 - [Serving PyIceberg](pyiceberg.md)
 - [Real manifests for any Iceberg engine](real-manifests.md)
-- [Filters that DuckDB and Polars hand to a dataset](filters-of-other-libraries.md)
-- [What each engine is given through manifests](what-each-engine-reads.md)
 
 ## Imports and exports
 
@@ -190,7 +184,6 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 - [Importing folders and Iceberg tables](ways-in.md)
 - [One rule for an import's spares](one-rule-for-spares.md)
 - [Keeping a Delta reader from an export that it would misread](export-caveats.md)
-- [Imports that repeat, overlap and are killed](imports-that-repeat.md)
 
 ## Testing
 
@@ -205,7 +198,6 @@ An entry describes the code of its day, and [the manual](../README.md#manual) th
 - [Checking the pipeline and the marker](checking-the-pipeline.md)
 - [Checking backups and recoveries from outside](checking-recoveries.md)
 - [Tests that were loosened](loosened-tests.md)
-- [Testing the fixes that followed 0.5.0](testing-the-fixes-after-0.5.0.md)
 
 ## Earlier releases and their figures
 

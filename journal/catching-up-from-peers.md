@@ -74,7 +74,5 @@ Every answer was right. In the last pair the store took 12 s for a request, whic
 ## What is left
 
 - A store whose every request takes over 2 s still has requests refused: the first checks are given up before any has shown it to be slow. `SlowLogTest` expects that case to fail.
-  Two cures were tried on it, one deterministic run each, and neither was kept, since neither ends it. Counting a check as slow when it is given up after 2 s took the refusals from 559 to 320. Counting it as slow after 0.5, 1 and 2 s of waiting took them to 244.
-  Nearly all that remain are of the first 5 s, and 129 are commits that wait out their 10 s. By reading, all sixteen slots leave in the first half second, and the next commits wait for two whole rounds of a write and its proof. So the pipeline must also hold its last places back while its oldest slot is late.
 - The first second or two of slow writes still bring a probe from each follower, and each of those may put a late slot back.
 - On a slow store each follower keeps five checks in flight. That is bounded, but grows with their number.

@@ -100,7 +100,7 @@ All five long waits on MinIO were commits that began within half a second of the
 ## What was found
 
 - [A late write outlives an erasure](bugs/late-write-outlives-an-erasure.md). Open. A script that aimed at it showed it, and no storm did.
-- [A lost slot before a fence is not put back](bugs/lost-slot-before-a-fence.md). Fixed since. Later storms delete only slots that no fence follows.
+- [A lost slot before a fence is not put back](bugs/lost-slot-before-a-fence.md). Open. Later storms delete only slots that no fence follows.
 - **Missed:** [an older term hid a later one's end](bugs/older-term-hid-a-later-ones-end.md), which could lose a commit in a store of format 4. Two whole upgrades at `9dcd9b0e` held with that bug in them. So a storm that holds says little about races so narrow.
 
 ## What was not checked

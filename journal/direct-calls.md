@@ -35,9 +35,9 @@ Amazon's own service has not been tried.
 
 ## Listings
 
-In the fault check at 256 MiB, listings still took 8.6% of a coordinator's processor time and about 15% of its allocation. The GET that confirms an absent data file took 2.6 and 4.5%. Both then followed a precedent.
+In the fault check at 256 MiB, listings still took 8.6% of a coordinator's processor time and about 15% of its allocation. The GET that confirms an absent data file took 2.6 and 4.5%. Both now follow a precedent.
 
-A listing's reply was read by `PlainXml`, which knew only elements, text and escaped quotation marks. A listing decides where a log ends, so anything else is asked for again through the SDK, and one rule says for both when a page is whole.
+A listing's reply is read by `PlainXml`, which knows only elements, text and escaped quotation marks. A listing decides where a log ends, so anything else is asked for again through the SDK, and one rule says for both when a page is whole.
 After eight such replies in a row, a bucket's listings are left to the SDK.
 
-In the seconds after a restart, listings took 8.6% of the processor time before and 4.2% after, in one profile each. Only MinIO's replies were tried, and the direct listing has since been [dropped](testing-the-store.md).
+In the seconds after a restart, listings took 8.6% of the processor time before and 4.2% after, in one profile each. Only MinIO's replies have been tried.

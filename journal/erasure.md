@@ -114,10 +114,3 @@ The command knows the condition, and the coordinators know what stems from which
 6. The horizon is raised to the slot after that. A job that begins later meets only clean entries, and an earlier one's objects cannot enter the log.
 7. A full checkpoint drops the dead rows. Its root becomes the floor, after an empty commit, so cleanup takes all that is older.
 8. Each coordinator drops its caches. A last listing finds that nothing from before the horizon is left, but for the root's own claims.
-
-## What is still missed
-
-These steps visit the places that someone remembered, and model testers found seven more. Three are visited now: [a recovery's image](bugs/recovery-kept-a-reason-past-an-erasure.md), [Hadoop's checksums](bugs/checksum-kept-an-erased-folder.md) and [a lost table's commits](bugs/catalog-kept-a-lost-tables-commits.md).
-Still missed are [imported bounds](bugs/imported-bounds-outlive-an-erasure.md), [dictionaries](bugs/dictionaries-outlive-an-erasure.md), [files dated anew](bugs/redated-file-outlives-an-erasure.md) and [running tasks](bugs/running-task-outlives-an-erasure.md), and so are [late writes](bugs/late-write-outlives-an-erasure.md).
-
-The plan is to outwait tasks and late writes, and end with an inventory of the table's folder and catalog. Each object must be of a kind that holds no values, or newer than the erasure, or live and checked. Any other fails the command, which names it.

@@ -116,19 +116,3 @@ which the run was written is right, but reads an hour of log for an hour's Spark
 mark with the table's version, and every offer searches from that mark (`SingleUse`).
 
 With that and the later changes to takeover, seeds 1 to 10,000 pass again on `7693809`.
-
-## Two faults of the referee
-
-- Seed 10014 failed because a stalled second PUT replaced a run that the simulation had spoiled. Only a deleted object had counted as whole once it was back. Now any does that has its first bytes again.
-- Seed 92 failed once the takeover's requests had changed. One series of a tenure ended a term for 0.6 ms, and then lost that record. The referee had taken a slot that nobody had served for revealed meanwhile. While the simulation waits to take a tenure's record, a term now counts as ended only once both series say so.
-
-The referee follows the store only after steps that have changed it, which halves a seed's time and leaves its trace the same.
-
-## Seeds since 0.5.0
-
-A seed took 4 to 9 s of a shared core, so far fewer ran than the tens of thousands that are wanted. None of these failed.
-
-| Simulation | Seeds |
-| --- | --- |
-| `SimulationTest`, every third with witnesses | 20,001 to 20,100, 20,201 to 20,325, and 30,001 to 30,125 |
-| `ChangedStoreSimulationTest`, every sixth with witnesses | a store that is set back, 1 to 140; a lost fence, 61 to 300; a lost last slot, 1 to 100 |

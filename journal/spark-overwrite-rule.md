@@ -18,30 +18,11 @@ The guard used to ask of each statement whether its sources could hide such a co
 
 ## What the rule needed settled
 
-- **Time travel is another source.** Rules 1 to 4 do not guard it. A rollback after a `SELECT` and another's commit says `none`. A feed that names no end is a read of the target.
+- **Time travel is another source.** Rules 1 to 4 do not guard it, so it cannot earn the waiver that they justify. A rollback after a `SELECT` and another's commit says `none`. A feed that names no end is a read of the target.
 - **The old read's condition does not narrow the check.** What the overwrite replaces does. For `BY SOURCE`, Spark scans the whole table.
 - **A read that has ended still counts for what is known to be older:** a frame that was made before the repeat, or the very folder of a superseded copy. A repeat in the program does not end a copy for a statement that reads stored rows, which may be that copy, moved. Dropping either would bring back a loss.
 - **Packing does not count, however many commits there are.** Beyond 100 stretches of others' commits, the check compared the files at both ends, and packing made those differ. It now halves such a range until the stretches are few.
 - **A `serializable` table answers `bad_request`,** since a job that retries on `conflict` would never end.
-
-## No waiver for the target alone
-
-An overwrite whose only source was its target was at first exempt, but for `IN` lists on collected columns. `WHERE id <= 7` then removed an appended 8. The waiver is gone, and with it the search for such lists in queries.
-The price is the harmless twin: a job that has collected anything, and then cleans the table from itself, is refused once another has written to what it replaces.
-
-## The same rule for typed statements
-
-The rule was also built for `DELETE`, `UPDATE` and `MERGE`: from the oldest read on, they may rewrite no file that another writer has brought. No literal matters. It keeps the row in both known losses, `DELETE WHERE id > 7` after `max(id)`, and a counter's `SET n = 8`.
-It holds under `serializable`. It is not the default, since it refuses these too:
-
-| Program, with another writer in between | Why it is ordinary |
-| --- | --- |
-| `SELECT`; `DELETE WHERE id IN (4, 7)`, where 4 is new | A notebook that looks, and later removes a customer with all its rows |
-| `SELECT count(*)` by `first()`; `DELETE` of today's partition, or `TRUNCATE` | A scheduled job that logs a count. Beside appenders every run fails, and every retry |
-| A loop that collects new rows and marks them by `UPDATE … WHERE id IN (…)` | Each round reaches rows that its first read lacked |
-
-Counting only the latest read would spare the third, and only collected columns the second. Neither spares the first, whose calls are those of the loss, and both are guesses of the kind that left gaps before.
-So by default the check of `NOT IN` lists stays, and `CollectedValuesTest.byDefaultADeleteByACollectedValueUndoesNoAppend` is expected to fail.
 
 ## The old tests
 
@@ -55,7 +36,7 @@ So by default the check of `NOT IN` lists stays, and `CollectedValuesTest.byDefa
 
 ## Costs and limits
 
-- A notebook that has looked at a busy table must say `none`, or repeat that look after the refusal, to overwrite it.
+- A notebook that has looked at a busy table must say `none`, or repeat that look after the refusal, to overwrite it from anything else.
 - The check comes after the tasks, so a refused statement has done its work.
-- PySpark's `.rdd` hides what was broadcast into it. On a `serializable` table, an RDD whose lineage shows only the target need state no version.
+- PySpark's `.rdd` hides what was broadcast into it. An RDD whose lineage shows only the target passes for the target alone.
 - If the read's version has expired, or the columns have changed since, any commit by another writer counts.

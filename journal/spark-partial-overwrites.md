@@ -16,23 +16,7 @@ Deciding in the write would have been shorter, but the plan would then say that 
 | By the plan | It is the same as that of `writeTo(…).using(…).createOrReplace()` |
 | Spark's mark for such writes | Spark sets it only for a `format(…)` that asks for it, and our users name none |
 | The stack at the commit | Spark Connect runs the plan after the writer has returned |
-| The stack when the writer loads the table, noted for the thread's next analysis | Built first. A failure [left the mark for another statement](bugs/spark-replace-table-kept-old-rows.md) |
-| The stack during the analysis | Spark Connect's writer has returned by then, so its `saveAsTable` would be refused |
-| The stack at that load, noted for the name's own string | Chosen. The writer parses the name anew and puts that very object into its plan, so the note belongs to one statement |
-
-That rests on an object's identity, so its absence proves nothing. In a dynamic session, a partitioned table is replaced whole only on evidence: SQL text, no format, no leave to create, or `createOrReplace` on the stack.
-Anything else is refused, which today is `writeTo(…).using(…).createOrReplace()` through Spark Connect.
-
-## Failing safe
-
-The rule can miss a plan, since a session that gets the jar late [may lack it](bugs/spark-second-session-emptied-partitions.md), and Spark's own plan then says "everything".
-
-| Option | Why not, or why |
-| --- | --- |
-| Get the rule into every session in time | Spark tells a catalog nothing of its session, and an analysis fixes its rules as it begins. Done as far as it goes: at every load and write |
-| Refuse every overwrite that the rule has not tagged | Stops a script of `ADD JAR` and a plain `INSERT OVERWRITE`, which was right |
-| Let the write go dynamic by itself | The guard on copies believes the plan, and `saveAsTable` would match columns by position |
-| Before the tasks, find the write in the running plan, and refuse it unless the rule has seen it or would leave it alone | Chosen: `SeenOverwrites`. `REPLACE TABLE` is judged again against the table that it really gets, which also covers one that was created meanwhile |
+| The stack when the writer loads the table, noted for the thread's next analysis | Chosen |
 
 ## Dynamic overwrites
 

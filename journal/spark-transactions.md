@@ -163,14 +163,12 @@ These continue [the first three](../docs/spark.md#transactions). A feed of chang
 
 4. **A checkpoint, cache or RDD of the target** begins the transaction at its version. Later appends then stop a `MERGE`, `UPDATE` or `DELETE` that would rewrite them, unless it is a plain upsert.
    They also stop an `INSERT` of rows that were chosen because the target lacked them, as by an anti join, unless those are the batch of a `foreachBatch`.
-5. **After the program has collected rows of the target**, or of its own copy, a frame that it makes may rest on them, and so may a list of values to keep: a `NOT IN` of a `DELETE` or `UPDATE`. Other literals, as in `id > 7`, are taken as typed, but for rule 7. Such a statement is refused if it could undo or double a later write.
+5. **After the program has collected rows of the target**, or of its own copy, a frame that it makes may rest on them, and so may a list of values to keep: a `NOT IN` of a `DELETE` or `UPDATE`, or an `IN` behind an overwrite or a `BY SOURCE` merge. Other literals, as in `id > 7`, are taken as typed. Such a statement is refused if it could undo or double a later write.
    `.rdd`, `observe()`, `explain()` and `cache()` count as collecting; `show`, `count` and time travel do not. Repeat the read after such a conflict.
    A plain append of keys that were found absent still follows rule 2.
 6. **After it has copied rows of the target** to files, another table or a SQL variable, also by a stream or from collected rows, rule 5 guards the statements that read that copy against other writers' commits.
-   All databases and other catalogs' tables count as one place. After it has collected whole rows, any file or such table may be a copy that Spark did not see, so others' updates and deletes of those rows stop a `MERGE` or `UPDATE` that reads one directly. [Other uses of it are unguarded](bugs/spark-unseen-copy-undid-a-delete.md).
    A copy by time travel counts from the version that was then the newest.
 7. **Once it has taken rows of a table out**, as in rules 5 and 6, its overwrites and `BY SOURCE` merges conflict with others' commits, since the oldest such read, that add or delete rows in what they replace. Packing does not count.
    A read stops counting when it is repeated after a refusal, or its known copy is made anew. A fresh read beside other sources, such as files, literals or time travel, lifts nothing.
-   Under `serializable`, any other `DELETE`, `UPDATE` or `MERGE` conflicts likewise if it would rewrite a file that those commits have brought. Appends do not stop a plain upsert, which matches by equal columns and has no `NOT IN` list of collected values.
-   A `MERGE` that inserts then also conflicts with others' updates and deletes in any file that its condition allows, whatever its source's keys.
-   On a `serializable` table, an overwrite or `BY SOURCE` merge with a source besides its target must state a `readVersion` or `none`, or gets `bad_request`. Elsewhere, nothing but a `readVersion` guards a copy that another application made.
+   This rule alone is waived if the only source is the target, read in that statement or under rule 4. Otherwise state a `readVersion` or `none`.
+   On a `serializable` table, every other overwrite must state one, or gets `bad_request`. Elsewhere, nothing but a `readVersion` guards a copy that another application made.

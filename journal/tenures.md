@@ -57,8 +57,8 @@ Not counted: each follower still proves its store and joins the witnesses for ea
 
 - **One false verdict ends all of a process's terms.** It takes its awake tables back after a second, and followers take the others after two.
 - **A marker and its end record were two objects, and a record is one.** If the store loses it during a write of the deposed sequencer, that could be acknowledged and left out. So the records are now [kept twice](mirrored-records.md), which the figures above lack.
-  A look also [reads the last known record](proving-by-what-exists.md), and a takeover lists the series, which the figures lack too.
-- **A full store** could delete a marker, and cannot store a record. A slot that nobody confirms was then served after 1.2 s, which [trusted a clock](bugs/read-rested-on-the-sequencers-clock.md). Now [room is kept](bugs/full-store-stopped-reads.md) for the record.
+  The owner also puts back a lost record that it has passed, since it looks only behind it.
+- **A full store** could delete a marker, and cannot store a record. A slot that nobody confirms is then served by the rule of 1.2 s alone. Any other failure gives `busy`, since [that rule trusts a clock](bugs/read-rested-on-the-sequencers-clock.md).
 - **A command without the right to write** gets `busy` on a table whose tenure ended within 250 ms of its last commit, until a coordinator has opened that table. This widens [a known issue](bugs/read-only-command-amid-a-takeover.md).
 
 ## Considered, and left

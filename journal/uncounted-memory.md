@@ -87,6 +87,8 @@ Each of these came from changing one size in the loads above, after those had pa
 
 ## Still uncounted, from reading the code
 
+- A run that is being written holds bounds for each part and column. For hundreds of text columns and tens of millions of
+  files in one run, that would outgrow a small heap. No such table was built.
 - A waiter takes about 7 KB, and is bounded by number and not by bytes.
 - Slots that are read ahead during a replay. Twelve tables with 99 commits of 200 KB each, restarted together, left 41 MiB live on S3.
 

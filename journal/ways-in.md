@@ -31,7 +31,7 @@ The first version took Delta's terms as they were, and only the manual asked wri
 - A path that any version has had comes in as a copy under a name of its own.
 - A hard link shares an overwrite, so only a file with a UUID in its name is linked. Copying all would double a local lake that Spark wrote, for nothing.
 
-A linked file could still be written into, and a slow import could replace a spare. [Copies under names of their own](imports-that-repeat.md) have since replaced the three rules above.
+What is left: a linked file can be written into.
 
 The same test found that comparing a stored partition column with its folder by the footer's bounds let other values pass. The check that reads the pages where the footer proves nothing existed already, and is used now.
 
@@ -69,18 +69,16 @@ Such a column is a `long`, `date` or `boolean` if all its values spell back as t
 The table has every column and field that any file has, in its widest type. It is null where a file lacks it.
 Names that begin with `_` or `.`, `.crc` files and files without rows are passed over.
 
-A folder's writers may use a name again, as `part-0.parquet`, so each file is [copied](imports-that-repeat.md). `--no-copies` counts only for the names with a UUID.
+A folder's writers may use a name again, as `part-0.parquet`. So only a file with a UUID in its name is linked, and any other is copied. `--no-copies` counts only if all names have one.
+Plans name the link or the copy, not the original, which the property `rootReusesNames` asks for. A later run takes the new file in as a copy under a name of its own.
+Do not write into a linked file.
 
 | The import refuses | Remedy |
 | --- | --- |
 | Any other file that is not Parquet | `--skip '**.txt'` leaves out the paths that match |
 | A column of a refused type, or in two letter cases, or in types of which neither widens to the other | Skip those files, and `append` them afterwards, which converts their values |
 | A partition value that is empty or not UTF-8; a file whose column contradicts its folder; files in other partition folders than the rest | The same |
-| The partition value `NULL`, unless the file stores that column | `--null` says what stands for null |
-| What looks like an escape in a folder of fastparquet, which escapes nothing | Write the file again with PyArrow |
-| A named pandas index that is only a range in the footer | Write the file again with `reset_index()` |
-| Any part of the folder of a Delta, Iceberg, Hudi, Paimon, DuckLake or Ledgerline table, or of a Spark stream, where not all files are live | Import it as what it is, or copy its rows with Spark |
-| Databricks' commit markers | `VACUUM` the folder there, and skip them |
+| The folder of a Delta, Iceberg, Hudi or Ledgerline table, or of a Spark stream, where not all files are live | Import it as what it is, or copy its rows with Spark |
 
 ### An Iceberg table
 
@@ -101,6 +99,4 @@ Give the metadata file that the table's catalog names now. The import takes its 
 | Equality deletes that are newer than some data file; position deletes in Avro or ORC | `rewrite_data_files`, with `delete-file-threshold` 1 and `remove-dangling-deletes` |
 | Position deletes beyond a quarter of the heap, at two bytes a row | The same, or raise `--memory` |
 | Data files in Avro or ORC; a file that lacks a column with an `initial-default` | Rewrite those files as Parquet |
-| A file that contradicts its partition value, or is listed twice; position deletes in another partition than their file | Rewrite those files |
-| A table whose folder has moved | `--moved-to` gives its place |
 | `uuid`, `time`, nanoseconds, `variant` and geometry; encryption | Change the column, or copy the rows with Spark |

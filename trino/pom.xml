@@ -253,10 +253,9 @@
                       junit.jupiter.execution.timeout.threaddump.enabled = true
                     </configurationParameters>
                   </properties>
-                  <forkedProcessTimeoutInSeconds>2400</forkedProcessTimeoutInSeconds>
+                  <forkedProcessTimeoutInSeconds>900</forkedProcessTimeoutInSeconds>
                   <environmentVariables>
                     <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
-                    <LEDGERLINE_REQUIRE_FILES>false</LEDGERLINE_REQUIRE_FILES>
                   </environmentVariables>
                   <systemPropertyVariables>
                     <checkout>${maven.multiModuleProjectDirectory}</checkout>

@@ -58,7 +58,7 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 | PyIceberg fails on a file with an extra column; a valid `INT96` file with a page of 18 MB is refused at 256 MiB | Reproduced, and open |
 | Under faults, a `vacuum` ended in `conflict` | [One cause](vacuum-ahead-of-its-sequencer.md) is fixed. That it was the one seen is not proven |
 | Beside 30 slow tables, a healthy table's feed was up to 6.5 s late. With `readSideCharPadding=false`, Spark's `DELETE` and `SELECT` picked different rows of a `CHAR` column | Each seen once, and not looked into |
-| The Java client goes on repeating for a minute after its key has expired. A slow copy in name order gets `corrupt`, not `busy`, until its log arrives | Seen, and not fixed. None has a test |
+| `append` refuses `query`'s CSV if a first cell starts with U+FEFF. The Java client goes on repeating for a minute after its key has expired. A slow copy in name order gets `corrupt`, not `busy`, until its log arrives | Seen, and not fixed. None has a test |
 | While its roots could not be written, a sequencer stored about 3 GiB of unused runs in a minute, for a table of 160 MiB | Seen, and not fixed. No test |
 | A restore's look for its files would take about 20 minutes for 2M files on a distant store. On NFS, a backup may get the inode of the folder that it replaces. Without bounds, a false null count can confirm a null partition value that was wrongly committed | By reading, and not tried |
 | Long admin tokens; Polars' false null counts; `withSchemaEvolution()` from the target | Fixed |
@@ -66,50 +66,35 @@ commits of over 12 KiB ran at 40% of their rate before the [uploads in parts](ha
 
 ## Open, wholly or in part
 
-The [known issues](../../README.md#known-issues) say what is left of each.
+The [known issues](../../docs/known-issues.md) say what is left of each.
 
 - [An overwrite from staged rows removed another writer's append](spark-staged-rows-lost-an-append.md)
-- [An upsert from the program's own copy brought back a deleted row](spark-unseen-copy-undid-a-delete.md)
 - [Some stale Spark rows passed for new ones](spark-stale-rows-that-pass-for-new.md)
-- [Another batch under a used epoch was skipped](other-batch-under-a-used-epoch-was-skipped.md)
-- [A path that Delta uses again changes the earlier versions of its imported table](delta-reuses-a-path.md)
-- [A large merge in a bucket can be confirmed without a file that went after its result](large-merge-misses-a-scattered-file.md)
 - [A log that had lost its last commit was served and extended](lost-last-commit-went-unnoticed.md)
+- [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
+- [A slot that lands again can hide that its log's folder was removed](doubled-slot-hides-a-removed-folder.md)
 - [Vacuum deleted the live files of the folder that replaced its table's](vacuum-went-on-in-the-next-folder.md)
-- [A `write` token could have any file in a table's folder deleted](write-token-can-have-files-deleted.md)
-- [Imported bounds outlive an erasure](imported-bounds-outlive-an-erasure.md)
-- [Other files' dictionaries outlive an erasure](dictionaries-outlive-an-erasure.md)
-- [A removed file that was dated anew outlives an erasure](redated-file-outlives-an-erasure.md)
-- [A running task stores the row after an erasure](running-task-outlives-an-erasure.md)
-- [A late write outlives an erasure](late-write-outlives-an-erasure.md)
-- [Damaged or swapped data files give wrong rows](damaged-files-without-checksums.md)
-- [Iceberg's readers give a damaged file's values](icebergs-readers-test-no-checksum.md)
-- [Spark and Trino did not test the `crc32c` of a large file](large-files-went-unchecked.md)
-- [A column that Delta's files have and its table lacks shows once it is added](deltas-extra-column.md)
-- [Files with a column's new name were read as null, or hidden by keys](misnamed-files-were-read-as-null.md)
-- [Two merges through Iceberg that only insert could both insert a key](iceberg-insert-only-merges-race.md)
-- [After an upgrade, a lagging table is still served 0.5.0's manifests](earlier-manifests-outlast-an-upgrade.md)
-- [PyIceberg's filters gave wrong rows through manifests](pyiceberg-filters-through-manifests.md)
-- [Changelogs and streams through manifests gave nothing, and no error](readers-of-changes-through-manifests-were-silent.md)
+- [Two merges through Iceberg that only insert can both insert a key](iceberg-insert-only-merges-race.md)
+- [Trino tells the two zeros of a REAL apart](trino-tells-the-zeros-of-a-real-apart.md)
+- [Trino misses a REAL's infinity in a list of doubles](trino-misses-a-reals-infinity.md)
+- [DuckDB filters a dataset's floats by Arrow's rules](duckdb-filters-floats-by-arrows-rules.md)
 - [A row of totals was appended as data](row-of-totals-became-data.md)
-- [With witnesses, a read can be stale if all their clocks stand still](witnesses-whose-clocks-stood-still.md)
-- [Restores held bitmaps that nothing counted](restores-held-uncounted-bitmaps.md)
-- [A commit's found rows, and the tails that tasks stream, were not counted](found-rows-and-shared-tails-were-uncounted.md)
+- [A late slot lengthens the retention of the version before it](late-slot-lengthens-a-retention.md)
+- [A read could be taken back by a sequencer whose clock had stood still](read-rested-on-the-sequencers-clock.md)
+- [An imported folder's files could change under the table](linked-file-is-written-into.md)
+- [One commit under a fast clock spoiled reads by time](fast-clock-spoiled-reads-by-time.md)
+- [Damaged or swapped data files give wrong rows](damaged-files-without-checksums.md)
+- [A `write` token could have any file in a table's folder deleted](write-token-can-have-files-deleted.md)
 - [Failover passes 3 s on coordinators that are short of processor time](failover-on-busy-coordinators.md)
 - [Commits backed up without recovering at 600M files](commits-backed-up-at-600m-files.md)
+- [A follower waits too long, or asks too often, for an overdue slot](waits-for-overdue-slots.md)
 - [Repeated checks of the log fed an overload](repeated-checks-fed-an-overload.md)
-- [One record with an empty partition value stopped Kafka Connect for good](one-unfit-record-stopped-a-stream.md)
 - [Spark with Iceberg hangs on a count of files without ids](iceberg-count-hangs.md)
-- [`erase` starves beside updates of other rows](erase-starves-beside-updates.md)
-- [A fold's claim outlives the work](folds-claim-outlives-its-process.md)
-- [Spark refuses three jobs that 0.5.0 ran, with no other writer](spark-harmless-jobs-are-refused.md)
-- [A hard link to a folder's file counts as a change of it](link-counts-as-a-change.md)
-- [Polars shows a refused file as missing, without the cause or the remedy](polars-hides-a-refusals-cause.md)
-- [An unfinished first backup of 0.5.0 can bar all later ones](unfinished-old-backup-bars-later-ones.md)
 - [A number with an exponent became a decimal where that did harm](exponents-became-decimals.md)
 - [A table with 10,000 apps takes no new one](apps-never-give-way.md)
 - [An append through Iceberg committed text that is not UTF-8](iceberg-appended-text-that-is-not-utf8.md)
 - [Spark committed a map with a key twice](map-with-a-key-twice.md)
+- [An emptied table whose files lie elsewhere cannot be restored after a takeover](emptied-table-of-files-elsewhere.md)
 - [Damage deep in a long reply breaks that reply off](deep-damage-breaks-one-reply.md)
 - [A writer can take the room that a full store's ballast has made](writers-take-the-ballast.md)
 - [Roots that a successor owed were left out](roots-owed-by-a-successor.md)
@@ -121,8 +106,7 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 - [Ordinary INT96 timestamps and sound decimals were refused](pyiceberg-unbounded-int96.md)
 - [PyIceberg took a null list of structs for an empty one](pyiceberg-null-lists.md)
 - [Delta's readers missed rows of a widened decimal, or failed on it](export-narrower-types.md)
-- [Trino tells the two zeros of a REAL apart](trino-tells-the-zeros-of-a-real-apart.md)
-- [Trino misses a REAL's infinity in a list of doubles](trino-misses-a-reals-infinity.md)
+- [A repeat from before the upgrade can be refused for a private field `keys` or `crc32c`](private-keys-spoiled-an-old-repeat.md)
 
 ## Limits that have no fix
 
@@ -131,17 +115,17 @@ The [known issues](../../README.md#known-issues) say what is left of each.
 
 ## Leads
 
-None of these has a test. They come on top of the known issues that have no link. [The testers of the latest fixes](../testing-the-fixes-after-0.5.0.md#leads) left more.
+None of these has a test. They come on top of the known issues that have no link.
 
 | Part | Lead | Evidence |
 | --- | --- | --- |
 | Log | Correcting a slow store clock may age Iceberg writers' uncommitted files for vacuum. A long-paused follower's first commit gets `busy` | Read |
-| Log | With steady commits and a retention near zero, `erase` of a table with vectors [may blame restores](../loosened-tests.md#changes-since-3f34d537) | Read |
+| Log | A slot's PUT that lands again much later [lengthens a retention](late-slot-lengthens-a-retention.md). With steady commits and a retention near zero, `erase` of a table with vectors [may blame restores](../loosened-tests.md#changes-since-3f34d537) | Read |
 | Iceberg | PyIceberg failed on a text partition value that looks like a UUID, through `warehouse=manifests`. With 0.11.1 on a directory, such values read right after appends, an import and deletes, with and without filters. A file that lacks its partition column is refused whatever the value | Reported once, and not reproduced |
-| Iceberg | Through `warehouse=manifests`, PyIceberg's `inspect.entries()` fails for want of column sizes. | Seen |
+| Iceberg | Through `warehouse=manifests`, PyIceberg's `inspect.entries()` fails for want of column sizes. Under a negated filter, its `count()` includes a null partition that its rows leave out | Seen |
 | Log | An unknown position gave `outcome_unknown` while the sequencer was dead | Seen once |
 | Log | A deposed sequencer stopped a sound table for 13 s on versioned MinIO. [One cause](listing-missed-the-floor.md) is fixed, but the slot's age may not fit it | Seen once |
-| Log | On versioned MinIO, a listing beside the pruning of milestones may show none, which skips one look for lost slots. | Read |
+| Log | On versioned MinIO, a listing beside the pruning of milestones may show none, which skips one look for lost slots. The check of a store races only plain PUTs, though MinIO's fences go in parts | Read |
 | Log | With 1,200 clients on 1,200 tables at 256 MiB, on an overloaded machine, over 90% got `busy`. A repeated full checkpoint got no answer in 90 s after store faults | Seen once |
 | Commands | A query's own `x::VARCHAR = '-nan'` may miss rows, through [DuckDB's statistics](negative-nan-broke-the-row-feed.md) | Seen in DuckDB alone |
 | Spark | Above 10,000 files, a checkpoint may move the bounds of splits, so that the halves of a `randomSplit` overlap. An overwrite from a moved copy that is joined to a fresh read goes unguarded | Read; seen |
@@ -149,12 +133,12 @@ None of these has a test. They come on top of the known issues that have no link
 | Keys | Filling keys may drop those of columns that are not yet key columns | Read |
 | Memory | A huge restore may overflow a heap of 256 MiB. Three restores of 4M in 60M files held | Read |
 | Cache | A coordinator does not read a data file again if its local disk damages a block that has just arrived | Read |
-| Vacuum | A killed import leaves its links and copies | Read |
+| Vacuum | A Spark task that is paused for a day can leave files that vacuum never takes. A killed import leaves its links and copies | Read |
 | Log | Under a clock that skipped hours, a coordinator stopped unasked, nine idle merges outlived their hour, and a sound table's run was logged as missing | Seen once each |
 | Vacuum | Of 16 or more dead files in one folder, those that [MinIO leaves out of listings](minio-listings-hid-dead-files.md) would count as absent, and stay | By reading |
 | Backup | A path of 1,009 bytes was backed up to S3, but was too long to recover there. A committed `.ledgerline-tmp-1` fails a backup to S3 | Seen once |
 | Backup | `--discard` refuses the right id if the catalog's record has none | Read |
-| Security | A chain that ends with two authorities is refused. A token file of comments alone revokes every token | Seen once each |
+| Security | A chain that ends with two authorities is refused. The line `write TOKEN#note` revokes that token | Seen once; read |
 | Spark | `DELETE` through a view of a cached frame gives Spark's `INTERNAL_ERROR` | Seen |
 | Spark | A `foreachBatch` that fills over 1,000 folders may have overwrites refused | Read |
 | Engines | Trino refused an `int` column that DuckDB wrote as Parquet V2. PyIceberg fails to append a NaN partition value | Seen |
@@ -163,106 +147,7 @@ None of these has a test. They come on top of the known issues that have no link
 | Backup | `--check` does not rebuild an earlier backup's index. Amid racing renames, a 404 can call the table's folder a stray copy | Seen |
 | Delta | delta-rs's Arrow reader fails on an export whose list holds a null struct with a `NOT NULL` field. A followed compaction can bring in a column of nulls that `verify --data` later objects to | Seen |
 
-## Fixed since 0.5.0
-
-- [PyIceberg's `add_files` put values into each other's columns](add-files-landed-in-swapped-columns.md)
-- [A repeated backup was confirmed although a copy was gone](backup-sampled-its-copies.md)
-- [In an overload, the sequencer made commits whose clients had given up](batch-outlived-its-clients.md)
-- [A binary column ruled no file out in `query`](binary-key-pruned-nothing.md)
-- [A backup could not go to a bucket in another region](bucket-of-another-region.md)
-- [Records of cached files filled a small heap](cached-files-filled-a-small-heap.md)
-- [The catalog kept a lost table's last commits past an erasure](catalog-kept-a-lost-tables-commits.md)
-- [Dropping or renaming a column stopped Kafka Connect for good](changed-columns-stopped-kafka-connect.md)
-- [Hadoop's checksum kept a folder that was named after an erased value](checksum-kept-an-erased-folder.md)
-- [A cut-off sequencer was never replaced if the others had not opened its table](cut-off-sequencer-kept-an-unopened-table.md)
-- [A slot that landed again hid that its log's folder was removed](doubled-slot-hides-a-removed-folder.md)
-- [`backup --drop-earlier` deleted files that no backup wrote](drop-earlier-took-strangers-files.md)
-- [DuckDB and Polars filtered a dataset by Arrow's rules](duckdb-filters-floats-by-arrows-rules.md)
-- [A checkpoint that had no room kept a full store from being freed](due-checkpoint-kept-a-store-full.md)
-- [After a store was emptied, a takeover cut acknowledged commits off](emptied-store-hid-a-takeover.md)
-- [An emptied table whose files lie elsewhere could not be restored after a takeover](emptied-table-of-files-elsewhere.md)
-- [An erasure called an old fence corrupt](erasure-called-an-old-fence-corrupt.md)
-- [After `erase`, the history did not tell whose token did it](erasure-left-no-token-name.md)
-- [A passing fault that S3 reports inside a 200 ended an import](error-inside-a-200.md)
-- [A query that failed beside a side that was read early named an internal table](failed-join-query-hid-its-cause.md)
-- [One commit under a fast clock spoiled reads by time](fast-clock-spoiled-reads-by-time.md)
-- [An import decoded a percent sign in fastparquet's folder](fastparquets-folder-was-decoded.md)
-- [A wrapped line made a team's token an unlimited admin](faulty-token-file-added-rights.md)
-- [A faulty line revoked its token, and the workers stopped for good](faulty-token-line-stopped-the-workers.md)
-- [Each write from Python left a version of a folder's marker](folder-markers-piled-up.md)
-- [A folder's value was stored with U+FFFD if its escapes were not UTF-8](folder-value-got-a-replacement-character.md)
-- [On a full store, some tables could be neither read nor vacuumed](full-store-stopped-reads.md)
-- [An Iceberg append during the rolling upgrade barred the way back to 0.4.0](iceberg-append-barred-the-way-back.md)
-- [Iceberg's appends brought nulls into nested fields that allow none](iceberg-appended-forbidden-nulls.md)
-- [An Iceberg import applied position deletes of another partition](iceberg-deletes-of-another-partition.md)
-- [A long history of snapshots ended an Iceberg import in an OutOfMemoryError](iceberg-history-exhausted-the-heap.md)
-- [An Iceberg import changed values that differ from their manifest's partition](iceberg-import-overwrote-partition-values.md)
-- [Through Iceberg, a row got the list elements of the rows after it](iceberg-ran-two-level-lists-together.md)
-- [An Iceberg table with its metadata elsewhere was taken for a moved one](iceberg-table-was-taken-for-moved.md)
-- [A folder's import turned a pandas index into nulls](import-lost-a-pandas-index.md)
-- [An import of a table's subfolder brought deleted rows back](import-of-a-subfolder-revived-rows.md)
-- [After a killed import, a renamed new column was null in some files](killed-import-left-a-copy-with-old-names.md)
-- [With a lag, a load went back behind another engine's](lagging-loads-went-back-between-clients.md)
-- [A late fence took a lost one's place, and acknowledged commits vanished](late-fence-replaced-a-lost-one.md)
-- [A late slot lengthened the retention of the version before it](late-slot-lengthens-a-retention.md)
-- [An imported folder's files could change under the table](linked-file-is-written-into.md)
-- [While one merge's files were looked for on S3, all other tables' merges hung](look-for-files-stalled-other-merges.md)
-- [After a set-back, a backup of the lost history could stay the newest](lost-history-overtook-a-backup.md)
-- [Steady Iceberg loads took a coordinator past its `--memory`](manifests-leaked-native-memory.md)
-- [Two cut-off coordinators took a busy table from the other three, and kept it](minority-took-the-table-back.md)
-- [`newest_by` ordered a category by its letters](newest-by-ignored-an-ordered-category.md)
-- [`--newest-by` inserted a row once for each copy that it had deleted](newest-by-inserted-a-row-for-each-copy.md)
-- [DuckDB's null partition became the word NULL](null-folder-became-text.md)
-- [A backup by 0.4.0's command was confirmed although `--drop-earlier` had deleted its files](old-backup-amid-a-drop.md)
-- [One Iceberg load of a table with a long schema filled the store](one-manifest-for-each-file.md)
-- [One of two coordinators ended its healthy peer's tenure](one-of-two-ended-a-healthy-tenure.md)
-- [A slow import overwrote a file of another import's version](overtaken-import-replaced-a-file.md)
-- [A merge from pandas cleared the fields that some rows left out](pandas-merge-cleared-fields.md)
-- [`query`'s Parquet output cut durations to milliseconds](parquet-output-cut-durations.md)
-- [A dataset lost its filter when it was pickled or copied](pickled-dataset-dropped-its-filter.md)
-- [Through manifests, Polars skipped every file with a negative decimal](polars-lost-rows-beside-a-negative-decimal.md)
-- [A repeat from before the upgrade was refused for a private field `keys` or `crc32c`](private-keys-spoiled-an-old-repeat.md)
-- [Behind a proxy, MinIO was not recognized, and a late delete took the next table's file](proxy-hid-minio.md)
-- [Python's overwrite removed later appends, even on a serializable table](python-overwrite-stated-no-version.md)
-- [Python read a file by the layout of the file before it](python-read-by-another-files-layout.md)
-- [`query` called a missing or forbidden table of a namespace bad input](query-called-a-missing-table-bad-input.md)
-- [`to_batches()` held gigabytes of repeated text](read-ahead-held-gigabytes.md)
-- [A read could be taken back by a sequencer whose clock had stood still](read-rested-on-the-sequencers-clock.md)
-- [A sound imported table failed `verify --data` once it was recovered](recovered-import-failed-verify.md)
-- [`recover --allow-missing` beside `--drop-earlier` published a table without most of its files](recovery-beside-a-drop.md)
-- [A recovery kept a refusal's reason past an erasure](recovery-kept-a-reason-past-an-erasure.md)
-- [A refused export replaced the one that had succeeded](refused-export-replaced-another.md)
-- [After a rename and a rename back, a landed merge's commit got 404](rename-and-back-hid-a-merge.md)
-- [The way to replace a refused file showed its rows twice](replacing-a-file-showed-its-rows-twice.md)
-- [A merge killed coordinators, which held each result's whole indexes](results-indexes-filled-the-heap.md)
-- [A scan's rows came in another order each time](scan-had-another-order-each-time.md)
-- [Scrapes that piled up during a pause killed the coordinator](scrapes-filled-the-heap.md)
-- [A second Iceberg import missed a file that came back under its path](second-import-missed-a-replaced-file.md)
-- [A second Iceberg import showed null where a new column has a default](second-import-skipped-its-checks.md)
-- [A merge that was skipped for its epoch was called committed](skipped-merge-was-called-committed.md)
-- [Clients of one Spark Connect server undid each other's commits](spark-connect-clients-undid-each-other.md)
-- [Through Spark Connect, a refused frame passed once the table had been read again](spark-connect-took-an-old-frame-for-new.md)
-- [A `replaceWhere` that created its table took rows outside its condition](spark-first-replace-where-took-any-row.md)
-- [A statement with two `INSERT` clauses committed one and failed](spark-multi-insert-committed-a-part.md)
-- [After `USE`, a stated `readVersion` guarded another table](spark-read-version-guarded-another-table.md)
-- [`WITH RECURSIVE` failed on a join by a key column](spark-recursive-join-on-a-key-failed.md)
-- [Spark's `RENAME TO` moved a table out of its namespace](spark-rename-left-its-namespace.md)
-- [After a failed `saveAsTable`, `REPLACE TABLE` kept old rows](spark-replace-table-kept-old-rows.md)
-- [After `ADD JAR`, a dynamic overwrite emptied the other partitions](spark-second-session-emptied-partitions.md)
-- [Under `serializable`, a Spark `MERGE` of collected values undid another's write](spark-serializable-merge-undid-a-write.md)
-- [Python's changes of rows ran on columns that had been changed](statement-ran-on-changed-columns.md)
-- [A team's credentials could not run `verify --data` on a table with keys](team-could-not-verify-its-keys.md)
-- [Through manifests, Trino found no rows by a widened column](trino-probed-bloom-filters-of-widened-columns.md)
-- [`JOIN … USING` lost rows if the column's types differed](using-join-filtered-by-the-other-type.md)
-- [Slow Iceberg readers of a wide table with a lag killed the coordinator](waiting-loads-held-their-replies.md)
-- [Waiting statements held the memory that their worker needed](waiting-statements-starved-their-worker.md)
-- [A follower waits too long, or asks too often, for an overdue slot](waits-for-overdue-slots.md)
-- [A worker followed a team's link, and copied another team's rows for it](worker-followed-a-teams-link.md)
-- [A worker told a team the new name of a table in another namespace](worker-told-a-tables-new-name.md)
-- [A write that spanned a restore by hand was confirmed without its files](write-across-a-replaced-folder.md)
-- [One wrong clock made manifests stale, or deleted those in use](wrong-clocks-and-manifests.md)
-
-## Fixed in 0.5.0
+## Fixed since 0.4.0
 
 - [A deposed sequencer acknowledged a commit that the next fence had left out](older-term-hid-a-later-ones-end.md)
 - [A lost record hid a takeover from the old sequencer](lost-record-hid-a-takeover.md)

@@ -11,8 +11,6 @@ Fixed. Listed as known bug 9.
 **Fix.** Such a file's statistics are taken from its rows. False statistics in a commit still hide a file, since a
 commit opens none; `verify --data` finds them.
 
-**Later,** a model reviewer read that any stated order was accepted. The bounds of a file with an order that this reader does not know now count as undefined too.
-
 **Test.** `FooterOrdersTest`.
 
 **Cost.** Registering such a file reads it.

@@ -27,10 +27,7 @@ That feature also tells a plan whether to look for sums, so other tables' plans 
 One plain sum was preferred to a second one of the footer: any writer, and S3, can state it. So a reader of ranges must read the whole file, which Spark and Trino do up to 8 MiB. The catalog has the same limit for Iceberg's appends.
 Ledgerline's own writers state none, as their names hold one.
 
-**Fourth fix.** The copies that imports of folders and Iceberg tables make [state their sums](../imports-that-repeat.md#checksums), which `ImportsPropertyTest` checks.
-So do the entries of Delta's files that an import copies (`SpareCopiesTest.anEntryStatesTheChecksumOfItsCopy`). That reads each such file once more, where S3 had copied it alone.
-
-**Still open.** An import's links read no file, and state no sums. Nor do the entries that an earlier import made, or a plain commit that leaves the field out.
+**Still open.** An import states no sums: its links read no file, and its copies are not tied to its entries. Nor does a plain commit that leaves the field out.
 No fix exists for the rest. Damage before any sum was taken leaves a valid file with other values, and Iceberg's and Delta's readers open files without Ledgerline.
 
 **Test.** `DamagedFilesTest.anotherWritersPageChecksumsAreTested`, `anotherOfTheTablesFilesInAFilesPlaceIsRefused`, `soIsOneWithTheSameSizeAndStatisticsUntilItIsCommitted` and `soIsAnotherWritersFile`, `aRegisteredFileIsTestedByItsEntrysChecksum`, `BackupCommandsTest.soDoesASoundFileInAnothersPlace`, and swaps in the tests of Python, Spark and Trino. `aDamagedFileWithoutAnyChecksumIsRefused` is expected to fail.

@@ -27,4 +27,4 @@ Point 3 covers only the zeros. An export could tell the files with those ten day
 **Third reading.** Another independent model reviewer measured that delta-rs counts one row for `x = 0.0` over both zeros in a table that it wrote itself, and found no fix either. A wider type would change the column.
 So the export prints Spark's two settings, for the tables whose types need them.
 
-**Test.** `FilterAdviceTest`. `MisleadingFilesTest.sparkFindsADayOfOctober1582` and `deltaRsFindsTheOtherZero` are expected to fail. The model test holds delta-rs to its own order of the zeros, and does not put these filters to Delta on Spark.
+**Test.** `FilterAdviceTest`. `MisleadingFilesTest.sparkFindsADayOfOctober1582` is expected to fail. The model test holds delta-rs to its own order of the zeros, and does not put these filters to Delta on Spark.

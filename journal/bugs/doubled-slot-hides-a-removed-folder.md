@@ -1,17 +1,14 @@
-# A slot that landed again hid that its log's folder was removed
+# A slot that lands again can hide that its log's folder was removed
 
-Fixed. It took a removal by hand, and a second copy of the very last slot that landed afterwards, or an heir that was paused before its fence.
+Open. It takes a removal by hand, and a second copy of the very last slot that lands afterwards. Whether 0.4.0 has it was not tried.
 
 **Found by** seed 10765 of the simulation, in format 4.
 
-**How it showed** A coordinator that had the log in memory found its last slot, took the table over, and acknowledged a commit into a log that had nothing before that slot. Its next audit answered `corrupt`, seconds later.
+**How it shows** A coordinator that has the log in memory finds its last slot, takes the table over, and acknowledges a commit into a log that has nothing before that slot. Its next audit answers `corrupt`, and background work makes one every few seconds.
+A forced test shows it in both formats on a remote store, and in format 4 in a directory.
 
-**Cause** A takeover made sure of the last slot only. The checks beside a write look no further back than the term's own fence, which is new.
+**Cause** A takeover makes sure of the last slot. The checks beside a write look no further back than the term's own fence, which is new. Only an audit lists the earlier slots.
 
-**Fix** A term's first audit [comes before its first answer](../proving-by-what-exists.md#fences). An audit also misses the newest root, if that root's own slot is gone too.
+**A fix**, not built, would have a takeover also look for the last term's fence, beside its other requests.
 
-At first it listed from the process's last audit on, as later ones do. A model tester found that a former sequencer thus listed its whole time as a follower, and took 6.3 s to take over after 7,500 slots. It now begins at the newest root.
-
-**Test** `TakeoverRacesTest.aLastSlotThatLandsAgainDoesNotHideThatItsFolderWasRemoved` and `norDoesAFenceThatLandsAfterTheRemoval`, and `aFormerSequencerListsNoMoreOfTheLogThanAnyHeir`.
-
-**Cost** One listing in each takeover.
+**Test** `TakeoverRacesTest.aLastSlotThatLandsAgainDoesNotHideThatItsFolderWasRemoved` is expected to fail.

@@ -1,14 +1,16 @@
-# An emptied table whose files lie elsewhere could not be restored after a takeover
+# An emptied table whose files lie elsewhere cannot be restored after a takeover
 
-Fixed. Broke C10, in versioned buckets. It was a cost of [the guard against vacuumed files](restore-after-a-set-back-revived-vacuumed-files.md).
+Open, in versioned buckets. Breaks C10. A cost of [the guard against vacuumed files](restore-after-a-set-back-revived-vacuumed-files.md).
 
-**Found by** the independent test of that guard, by a model.
+**Found by** the independent test of that guard.
 
-**How it showed.** A table's entries name no files in its folder. One commit removes them all, and the sequencer changes. `restore` of the version before got `version_expired`, though no vacuum ran.
+**How it showed.** A table's entries name no files in its folder. One commit removes them all, and the sequencer changes. `restore` of the version before gets `version_expired`, though no vacuum ran.
 
-**Cause.** The guard told such a table by its live entries having no files, and there were none. It then went by the term, since a set-back ends one, but so does any takeover.
-The store equals that of an ordinary table that was emptied, vacuumed and set back, which must be refused. Only the user's word tells them apart.
+**Cause.** The guard tells such a table by its live entries having no files, and there are none. It then goes by the term, since a set-back ends one, but so does any takeover.
 
-**Fix.** [`requireFiles`](../required-files.md) is that word. The guard's own sample and its rule about terms are gone. It now also binds a table whose live files were all lost.
+**Why no fix is possible with the guard in place.** The store equals that of an ordinary table that was emptied, vacuumed and set back: the same log, and no files. That one must be refused.
+`RestoreOfLostFilesTest` has both, and they differ only in the file's name. Telling them apart needs the user's word, as an option or in the table's definition.
 
-**Test.** `RestoreOfLostFilesTest.anEmptiedTableThatKeepsItsFilesElsewhereIsRestoredAfterATakeover` and `norIfVacuumTookEveryLiveFileToo`.
+**Way round.** Commit one of the version's entries again, and then restore.
+
+**Test.** `RestoreOfLostFilesTest.theRemovalOfEverythingCanBeUndoneAfterATakeover` is expected to fail. `orElseOnceOneOfItsEntriesIsCommittedAgain` shows the way round.

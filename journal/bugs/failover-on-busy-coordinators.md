@@ -214,7 +214,3 @@ So the one seed that ran in full before and after has fewer long waits, and no s
 - **The usual thresholds for compiling** brought the first commits a second sooner in one pair of runs. They took 10 MiB more, where about 6 are left.
 - **Mapping the class archives without relocation** spares a trivial program 40 MiB. In a coordinator 55 of the larger one's 56 MiB were resident all the same.
 - **`verify`** was suspected, and took 1.4% of the processor time after a restart.
-
-**After the fixes that followed 0.5.0,** `PromisesOnS3Test` ran three times beside the other modules' tests. It passed once. Twice, at load averages above 200, a client waited over 30 s outside any fault (35 and 31 s), and it failed.
-In the later run the table changed hands three times in 16 s among starved coordinators, twice because [most members missed](../failover-by-majority.md) its sequencer. Whether the new rules make that worse was not traced. No run broke a rule on commits or answers, though in the earlier one the starved clients missed versions before they expired.
-`.ci/run` now runs the check after all other modules, with its limits and load unchanged. That keeps other tests out of its figures, and does not fix this bug.

@@ -1,6 +1,6 @@
 # One commit under a fast clock spoiled reads by time
 
-Fixed. Broke R1.
+Fixed, except for a table that was created under the fast clock. Broke R1.
 
 **Found by** an independent model tester (`verification/finds/core/07`).
 
@@ -12,13 +12,11 @@ Fixed. Broke R1.
 
 **A coordinator that disagrees with the store** cannot tell which is right. It works out both answers to a read by time, and says `busy` if they differ, so the client asks another. It shows the log's dates.
 
-**A creation** has no version before it, by which to tell a fast clock from a slow store. Such a table kept its dates, and was `not_found` before them.
-Now the store's dates count while the creation's is yet to come by both clocks, since it is then surely wrong. Once it has come, a read as of a time between the two dates gets `busy`, and the history shows the log's.
+**What is left.** A store's date is believed only if it is no earlier than the version before. A creation has none before it, so a table that was created under a fast clock keeps its dates, and is `not_found` before them.
 
 | Considered, not built | Why not |
 | --- | --- |
 | Date a commit by the store, or by the earlier clock | Two clocks cannot tell a fast machine from a slow store, which would then spoil reads that are right today |
-| Refuse a create while the two clocks disagree | It mends no stored table, and a drift of three seconds would stop every create |
 | Store a second date while clocks agree | Dates would fall after the wrong one, and reads by time search them in order |
 
 **The history.** `HistoryDates` shows the store's date of a slot wherever `Versions.at` goes by it, also in Iceberg's list of snapshots. A sequencer leaves out steps of its clock, so one slot of each term tells whether the others need asking for.
@@ -27,6 +25,6 @@ That first broke Spark's streams, which kept a date from the history and compare
 Not tried: letting the other coordinators' clocks break a tie for one that disagrees with the store.
 
 **Test.** `WrongClockTest.versionsAreFoundByTimeAfterOneCommitUnderAFastClock`, `theHistoryShowsNoFutureDateAfterOneCommitUnderAFastClock` and those between them,
-and `ReadStreamTest.aStreamGoesOnFromAVersionThatTheHistoryDatesByTheStore`. For a creation, `aTableThatWasCreatedUnderAFastClockShowsNoFutureDate` and the one after it.
+and `ReadStreamTest.aStreamGoesOnFromAVersionThatTheHistoryDatesByTheStore`. `aTableThatWasCreatedUnderAFastClockShowsNoFutureDate` is an expected failure.
 
 **Cost.** A read by time searches the log once more, and asks for one slot's date. A history asks for one date in each term, and for all in a term that began ahead. So does the feed. The first description in each term finds its version's slot and asks for that date. These are cached.

@@ -15,6 +15,3 @@ Partly fixed. Breaks E23.
 **Test.** `AppendedTextTest` in `test_pyiceberg.py`. Its case with Brotli is expected to fail.
 
 **Cost.** One more request to the store for each column of text in each row group, and one for each 256 KiB.
-
-**Tried and undone.** Appends whose text cannot be checked were refused, unless a property allowed them. That also stopped every sound commit with over 256 MiB or 4,096 chunks of text, which Flink and Kafka Connect then send for ever.
-That is worse than this bug, which fails loudly. The check has to take commits of any size instead.

@@ -1,15 +1,15 @@
-# Two merges through Iceberg that only insert could both insert a key
+# Two merges through Iceberg that only insert can both insert a key
 
-Fixed between sessions. Listed as J3 and W4. Open for threads of one session with Iceberg's default `cache-enabled=true`, as a model tester showed: they share one table object, which the quicker merge's commit moves on, so the slower one passes for a blind append. That case has no test.
+Open. Listed as J3.
 
 **Found by** the author, by reading.
 
-**How it showed.** Two `MERGE … WHEN NOT MATCHED THEN INSERT` race on a table with `iceberg.appends=true`, and the key is there twice.
+**How it shows.** Two `MERGE … WHEN NOT MATCHED THEN INSERT` race on a table with `iceberg.appends=true`, and the key is there twice.
 
 **Cause.** Spark turns such a merge into a plain append before Iceberg sees it. The client refreshes just before it commits, so the request names
 neither the version that was read nor a filter. It equals that of a blind append, which must not conflict.
 
-**What was first weighed.**
+**What was weighed.**
 
 | Option | Why not |
 | --- | --- |
@@ -19,7 +19,7 @@ neither the version that was read nor a filter. It equals that of a blind append
 | Stop merges by a bad `write.merge.mode` | Iceberg reads that only for a merge that is no plain append |
 | Refuse plans of tables that take appends | Ends every read of them |
 
-**Why no fix seemed to exist.** The catalog sees a load, a plan of the key column, a refresh and an append. A query of that column and then an `INSERT` of the same rows send the same, with the same files.
+**Why no fix exists.** The catalog sees a load, a plan of the key column, a refresh and an append. A query of that column and then an `INSERT` of the same rows send the same, with the same files.
 That pair must succeed beside any other append (E21), and the merge must not. No reply suits both.
 
 Ledgerline's own connector checks such merges.
@@ -29,13 +29,4 @@ The premise is the manual's promise that Iceberg's appends never conflict with e
 
 **Narrowed.** A table could have both `isolation=serializable` and `iceberg.appends=true`, although the first is said to bind every write after a read. That pair is now refused, and so are Iceberg's appends to a stored table that has it.
 
-**The wrong premise.** A later model reviewer saw that a checked append conflicts only with writers that have read or removed something, and never with a blind append. So the third option costs little.
-
-**Fix.** A plan leaves a cookie with its version. An append that rests on that version or an earlier one is committed with it as `readVersion`, and its conflict is final. A Java writer's version is in the folder of its files.
-Streams are not checked. Nor is PyIceberg, whose `upsert` fails on this catalog.
-
-**Cost.** A `SELECT` and then an `INSERT` at the same version is refused if a merge, a delete, a change of columns or another such pair came between. That writer's manifests are read twice.
-
-**What is left, by reading.** If another thread refreshes a shared table between a merge's scan and its write, the folder names a later version, and the append counts as blind. So does one with an epoch, or behind a proxy that drops cookies.
-
-**Test.** `SparkAppendTest.twoMergesThatOnlyInsertLeaveAKeyOnce`. `TablePropertiesTest` has the refusal.
+**Test.** `TablePropertiesTest` has the refusal. `SparkAppendTest.twoMergesThatOnlyInsertLeaveAKeyOnce`, expected to fail.

@@ -8,6 +8,6 @@ Fixed. Broke the promise that such a path needs a file again.
 
 **Cause.** Format 1 left no tombstones.
 
-**Fix.** [A commit needs its files](../required-files.md). A guess from the entry's date (`Format1Entries`) missed entries without one, and went when tables began to state whether they need files.
+**Fix.** [A commit needs its files](../required-files.md). A guess from the entry's date (`Format1Entries`) misses entries without one. It stays for the tables that the rule exempts, such as one that has been emptied.
 
 **Test.** `StoredTablesTest.aPathThatFormat1HasVacuumedNeedsItsFileWhateverItsDate`. The earlier expected failure stored no data file at all, and so described a table of entries alone, which is exempt.

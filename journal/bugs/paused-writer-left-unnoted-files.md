@@ -1,6 +1,6 @@
 # A writer that was paused for a day left files that vacuum never took
 
-Fixed for `append`, `optimize` and Spark.
+Fixed for `append` and `optimize`.
 
 **Found by** an independent tester, as a lead.
 
@@ -8,8 +8,8 @@ Fixed for `append`, `optimize` and Spark.
 
 **Cause.** Vacuum took the overdue note and the files stored so far. The writer then stored the others, failed to commit, and left them to a vacuum that no longer had their names.
 
-**Fix.** A writer that leaves its files to vacuum notes them again if its note is gone. A Spark task may never learn that its files go unused, so it looks each time that it has stored some.
+**Fix.** A writer that leaves its files to vacuum notes them again if its note is gone.
 
-**Test.** `AppendTest.vacuumDeletesWhatAPausedWriterStoredAfterItsNoteWasTaken`, and `PausedTaskTest`.
+**Test.** `AppendTest.vacuumDeletesWhatAPausedWriterStoredAfterItsNoteWasTaken`.
 
-**Cost.** A look for the notes after a failed commit, and one HEAD in each Spark task. A writer that is killed between such a pause and its commit still leaves those files.
+**Cost.** A look for the notes after a failed commit. A writer that is killed between such a pause and its commit still leaves those files.

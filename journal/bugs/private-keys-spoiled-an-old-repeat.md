@@ -1,6 +1,6 @@
 # A repeat from before the upgrade was refused for a private field `keys` or `crc32c`
 
-Fixed. Broke C3.
+Partly open. Breaks C3.
 
 **Found by** the author, as a lead (`verification/finds/core/71`). An independent model tester found that the first fix left that script failing.
 
@@ -13,9 +13,8 @@ Once `crc32c` had a meaning, a commit of format 3 with such a field fared alike.
 The first fix went by the receipt, which shows formats 1 and 2 only if it was saved in a run or a root. One from a later slot looks like format 3's.
 So the table's features now decide too: a field that landed has left its feature.
 
-**Once the table has real keys or checksums,** such a receipt does not tell how its first copy was read. The repeat still got `bad_request`. It now gets `outcome_unknown` and the version that has the key, as after a change of columns. So does another commit under that key.
-Parsing the body in all three ways would give the version itself, but takes three times the memory. It matters only within `keyRetention` of an upgrade from 0.3.
+**What stays.** For such a receipt, the repeat is still refused if the table has since had real keys or checksums. The refusal names the version that has the key, and nothing lands twice. It can happen only within `keyRetention` of the upgrade. `ReleasedTablesTest.soItIsOnceTheTableHasRealKeys` shows it, as an expected failure.
 
-**Tests.** `ReleasedTablesTest.aRepeatIsKnownThoughItHasAPrivateFieldNamedKeys`, the one after it, and `StoredTablesTest.aRepeatOfFormatThreeIsKnownThoughItHasAPrivateFieldNamedCrc32c`.
+**Tests.** `ReleasedTablesTest.aRepeatIsKnownThoughItHasAPrivateFieldNamedKeys` and `StoredTablesTest.aRepeatOfFormatThreeIsKnownThoughItHasAPrivateFieldNamedCrc32c`.
 
 **Cost.** None.

@@ -9,9 +9,10 @@ sequencer's knowing. A later read at a coordinator gave the version before.
 
 **Cause** Such a reader cannot delete the term's marker, so coordinators went on taking the sequencer's word.
 
-**Fix** A sequencer gives no word while a slot has been in flight for a second, so that reads probe. The command at first waited 1.2 s after
-its delete was denied. That [rested on clocks](read-rested-on-the-sequencers-clock.md), so it now serves only a slot that a milestone names.
+**Fix** A sequencer gives no word while a slot has been in flight for a second, so that reads probe. The command waits 1.2 s after
+its delete is denied.
 
-**Test** `FeedRacesTest.aCommandThatMayNotWriteServesNoSlotThatSuchASequencerCouldTakeBack`.
+**Test** `FeedRacesTest.aSlotThatACommandWithoutTheRightToDeleteServedIsNeverTakenBack`.
 
-**Cost** It gets `busy` if the sequencer died just after a write, until a coordinator has read the table.
+**Cost** Such a command takes 1.2 s longer for each table on S3. This one argument rests on monotonic clocks that run at about the
+same rate.

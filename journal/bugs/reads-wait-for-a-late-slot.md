@@ -12,7 +12,7 @@ The probe finds the copy alone, and cannot tell that from an acknowledged slot t
 | Option | |
 | --- | --- |
 | The sequencer passes over copies of its own slots in flight | Wrong. A process that cannot write may have served that copy in its slot's place, and the sequencer's read would be older |
-| **A reader lets the copy stand in at once, and stores the slot in the background** | Chosen. A full store was read that way already. A fence, a slot, a root, a milestone and the answer to a repeat first wait for that PUT. The version before [begins to expire](late-slot-lengthens-a-retention.md) when the copy lands |
+| **A reader lets the copy stand in at once, and stores the slot in the background** | Chosen. A full store was read that way already. A fence, a slot, a root, a milestone and the answer to a repeat first wait for that PUT. Until it lands, the version before does not begin to expire |
 
 That left a follower waiting a second for the slot to be confirmed, and then for a write of its own that ended the term. A copy that was later than its slot did the same.
 A stalled sequencer now says so, and the follower tells it which slot it is about to serve. No later word is older. A first try told any sequencer that gave no word, which made a takeover wait for one that was cut off.

@@ -5,13 +5,13 @@ if one application does both steps. `StaleRowsTest` has all eight. Near E4 and E
 
 An overwrite from collected literals is refused by [the rule on overwrites](../spark-overwrite-rule.md), and so is its typed twin. See `OverwriteRuleTest.afterACollectNoOtherSourceUndoesAnAppend`.
 
-So is an overwrite or a `BY SOURCE` merge that filters its own target by a collected value, as in `WHERE id <= 7`. See `OverwriteRuleTest.aComparisonWithACollectedValueUndoesNoAppend`.
-Under `serializable`, no literal of a `DELETE`, `UPDATE` or `MERGE` undoes a later write either (`CollectedValuesTest`), and such a table demands a version of a `BY SOURCE` merge as of an overwrite. A model reviewer found those three gaps, and a model tester [two more](spark-serializable-merge-undid-a-write.md).
-
 **Limits.** Without a `readVersion`, these count as plain values, as the manual's rules say:
 
-- By default, collected values that the program puts into an `UPDATE`, `DELETE` or upsert as literals, as in `SET n = 8`, but for a `NOT IN` list.
-  This is open, and `CollectedValuesTest.byDefaultADeleteByACollectedValueUndoesNoAppend` is expected to fail. [The check that closes it](../spark-overwrite-rule.md#the-same-rule-for-typed-statements) refuses ordinary jobs.
+- Collected values that the program puts into an `UPDATE`, `DELETE` or upsert as literals, as in `SET n = 8`, but for a `NOT IN` list.
+  The text is the same as if a person had typed it after a `SELECT`, which `UntracedRowsTest.aSelectStopsNoStatementWithPlainValues` requires to run.
+- Collected values in a comparison that filters an overwrite whose only source is its target, as in `WHERE id <= 7`. That is `DELETE … WHERE id > 7` in other words, and does what it says on the newest version. So do `id = 1 OR id = 7` and `array_contains`.
+  This is open, and `OverwriteRuleTest.aComparisonWithACollectedValueUndoesNoAppend` is expected to fail. To refuse every literal would stop each cleaning job that has once looked at its table.
+  A list, as in `WHERE id IN (…)`, is refused like the same `DELETE` by `NOT IN`, also behind a checkpoint. See `OverwriteRuleTest.aFilterByCollectedValuesUndoesNoAppend`.
 - Rows that were collected by time travel, or from a feed of changes that names its end. The program has named their versions.
 
 **Second reading.** An independent model reviewer agrees that collected literals cannot be told from typed ones. But the argument does not hold for an overwrite: the other twins are refused too, and only a test demands that this one runs.

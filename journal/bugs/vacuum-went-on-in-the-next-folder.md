@@ -1,6 +1,6 @@
 # Vacuum deleted the live files of the folder that replaced its table's
 
-Fixed, but for a delete that stalls inside MinIO. Broke O6 and K9.
+Fixed. Broke O6 and K9.
 
 **Found by** the independent test of the operator's tools.
 
@@ -32,11 +32,8 @@ A batch that expires is prepared, checked and sent again in halves, five times a
 | --- | --- |
 | Give one request its own signer through a plugin | The SDK kept it for the whole client, whose every request then expired. The client now has one signer, which a request's property switches |
 | Date an ordinary signature almost 15 minutes back | Not tried. It rests on the server's allowance for clocks, which no standard fixes |
-| Wait before the first table of every name | Slows every create |
+| Wait before the first table of every name | Would also cover a name whose folder and records were removed from a catalog that stays, but slows every create |
 
-**Fourth fix.** A file that is stored before its table exists can still be taken, but the create outwaits the delete, and [the commit is then refused](../required-files.md).
-A name whose folder and records were removed from a catalog that stays waits too, since a note apart from its records says that the folder has been given out. Tables from before that note have none. And the server is [tested, and not known by a header](proxy-hid-minio.md).
-
-**What is left.** A delete that stalls inside MinIO after its signature was accepted, for longer than it takes to empty the store and load the same names again. Only unique folders or versioning end that. `MinioLockTest.evenIfTheDeleteStallsInsideTheServer` is expected to fail.
+**What is left.** That case, a stall inside MinIO, and a file that is stored before its table exists, for which `MinioLockTest.evenIfTheFilesAreStoredBeforeTheirTableExists` is expected to fail.
 
 **Test.** `HeldUpVacuum` on a directory, S3Proxy and MinIO, and at every step of a vacuum, `VacuumOfAReplacedFolderTest`.

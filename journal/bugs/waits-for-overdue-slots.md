@@ -1,6 +1,6 @@
 # A follower waits too long, or asks too often, for an overdue slot
 
-Fixed. Listed as H4. Both cost only time. They came with ebeae580, and are in 0.5.0.
+Open. Both cost only time. They came with ebeae580, so no earlier release has them.
 
 **Found by** a model reviewer's reading of that commit, and then shown in forced races. Neither was seen on processes.
 
@@ -10,11 +10,9 @@ and it looks for neither itself. In the test it lasts the whole 8 s. By reading,
 **A follower asks without a pause.** One that lacks more than an answer holds asks again until it has the end that it was first told. That end can be a slot that was served while in flight. Once that slot is overdue, later answers stop short of it,
 and the follower repeats its question until the slot is confirmed or the term ends. The test stops it after 1,000 questions. The table's other reads at that follower wait meanwhile.
 
-**Fix**
+**The fixes** came too late for this release. With them both tests pass, and all three rows of `SlowLogTest` have the same figures.
 
-- `ProbeBackoff.await` also ends once the sequencer has given no word for a second of the read's wait. The read then probes.
+- `ProbeBackoff.await` also ends once the sequencer has given no word for a second.
 - `Feed.ask` goes on only while the last answer is short of its own end too.
 
-**Test** In `CatchUpTest`, `aReadDoesNotGoOnWaitingForTheOverdueSlotOfASequencerThatHasDied` and `aFollowerStopsAskingOnceTheSlotThatItWasToldOfIsOverdue`. Both were expected to fail before.
-
-**Cost** On a slow store, followers probe while a living sequencer leaves them without an answer for over a second.
+**Test** In `CatchUpTest`, `aReadDoesNotGoOnWaitingForTheOverdueSlotOfASequencerThatHasDied` and `aFollowerStopsAskingOnceTheSlotThatItWasToldOfIsOverdue` are expected to fail.

@@ -26,15 +26,12 @@ import pyarrow as pa
 import ledgerline
 
 LAUNCHER = os.environ["LEDGERLINE"]
-SEED, ROUNDS = int(os.environ.get("SEED", 1)), int(os.environ.get("ROUNDS", 1))
-"""For longer runs of the random tests."""
 TOKENS = {role: f"{role}-{uuid.uuid4().hex}" for role in ("admin", "write", "read")}
 TEAM_TOKEN = f"team-{uuid.uuid4().hex}"
 
 for _name in [name for name in os.environ if name.startswith(("AWS_", "MINIO_", "LEDGERLINE_"))]:
     del os.environ[_name]
 os.environ.update(AWS_EC2_METADATA_DISABLED="true", LEDGERLINE_TOKEN=TOKENS["admin"], no_proxy="127.0.0.1")
-os.environ.update(LEDGERLINE_REQUIRE_FILES="false")  # Some tests commit entries alone.
 
 
 def silence(seconds: float) -> Any:
@@ -127,12 +124,6 @@ class Cluster(unittest.TestCase):
         done = subprocess.run([LAUNCHER, *arguments, "--coordinator", self.url], capture_output=True, text=True)
         self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
         return done.stdout
-
-    def refusal(self, *arguments: str) -> str:
-        """What a command says of its bad input."""
-        done = subprocess.run([LAUNCHER, *arguments, "--coordinator", self.url], capture_output=True, text=True)
-        self.assertEqual(done.returncode, 2, done.stdout + done.stderr)
-        return done.stderr
 
     def http(self, method: str, route: str, *lines: object) -> Any:
         content = "\n".join(map(json.dumps, lines)).encode() or None

@@ -1,11 +1,8 @@
 """Merges, overwrites, updates and deletes, with a worker."""
 
 import contextlib
-import itertools
 import json
-import operator
 import tempfile
-import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date
@@ -128,139 +125,10 @@ class ChangesTest(WithWorker):
         table.overwrite(pa.table({"id": [3], "day": [TUESDAY], "weight": [6]}), "id = 3")
         self.assertEqual(rows_of(table), [(1, MONDAY, 5), (2, MONDAY, 0), (3, TUESDAY, 6)])
 
-    def test_fields_that_only_some_dicts_give_are_not_cleared(self) -> None:
-        stored = pa.table({"id": [1, 2], "n": [5, 5], "box": [{"w": 1, "lid": {"a": 1, "b": 1}}] * 2})
-        table = self.new_table(stored.schema)
-        table.append(stored)
-        for path, rows in {
-            "box.w": pd.DataFrame({"id": [1, 2], "box": [{"w": 2}, {}]}),
-            "box.lid.b": pd.DataFrame({"id": [1, 2], "box": [{"lid": {"a": 2}}, {"lid": {"a": 2, "b": 2}}]}),
-            "n": pd.Series([{"id": 1, "n": 6}, {"id": 2}]),
-        }.items():
-            self.assertRaisesRegex(SchemaError, f"Some rows give '{path}'", table.merge, rows, "id")
-        feed = pd.DataFrame({"id": [1, 2], "box": [{"w": None}, None], "note": [{"a": 1}, {"b": 2}]})
-        table.merge(feed, "id", update_if="source.note.a = 1")
-        self.assertEqual([row[2]["w"] for row in rows_of(table)], [None, 1])
-
-    def test_an_ordered_category_is_newest_by_its_own_order(self) -> None:
-        stages = ["ordered", "10 km away", "delivered"]
-        events = {"id": [1, 1, 1], "n": [3, 1, 2], "stage": ["delivered", "ordered", "10 km away"]}
-        frames = [
-            pd.DataFrame(events).astype({"stage": pd.CategoricalDtype(stages, ordered=True)}),
-            pl.DataFrame(events, schema_overrides={"stage": pl.Enum(stages)}),
-        ]
-        for frame in frames:
-            for columns, clause in ((["id", "n"], None), (["id", "n"], "stage <> 'lost'"), (list(events), None)):
-                table = self.new_table(pa.table(events).select(columns).schema)
-                table.merge(frame, "id", newest_by="Stage", insert_if=clause)
-                self.assertEqual(rows_of(table), [(1, 3, "delivered")[: len(columns)]])
-        frames[0].to_parquet(file := self.folder / "events.parquet")
-        self.assertIn(
-            "ordered category", self.refusal("merge", table.name, f"--source={file}", "--on=id", "--newest-by=stage")
-        )
-
-    def test_a_column_that_no_clause_names_is_not_taken_for_a_similar_one(self) -> None:
-        with self.assertRaisesRegex(SchemaError, "no column '_n'"):
-            self.filled().merge(pa.table({"id": [1], "_n": [7]}), "id", update_if="target.n::TEXT <> 'a_n'")
-
-    def test_a_change_means_the_columns_that_it_began_with(self) -> None:
-        calls = [
-            lambda table: table.delete("n = 0"),
-            lambda table: table.update({"n": "7"}, "true"),
-            lambda table: table.merge(loads((1, MONDAY, 7)), "id"),
-            lambda table: table.overwrite(loads((1, MONDAY, 7)), "id = 1"),
-        ]
-        for call, step in itertools.product(calls, ("_statement._prepare", "_rewrite._commit")):
-            table, plain = self.filled(), operator.attrgetter(step)(ledgerline)
-
-            def after_a_swap(*given: Any, table: Any = table, plain: Any = plain, **more: Any) -> Any:
-                if table.version() == 1:
-                    self.http("PATCH", table.name, {"changeColumns": {"rename": {"id": "n", "n": "id"}}})
-                return plain(*given, **more)
-
-            with mock.patch(f"ledgerline.{step}", after_a_swap):
-                self.assertRaisesRegex(ledgerline.ConflictError, "columns", call, table)
-            self.assertEqual(table.version(), 2)
-
-    def test_an_overwrite_from_a_read_takes_no_later_row(self) -> None:
-        for where in (None, "day = '2026-12-07'", "n < 5"):
-            for settings in ({}, {"properties": {"isolation": "serializable"}, "upkeep": "auto"}):
-                table = self.filled(**settings)
-                read, new = table.scan().version, loads((7, MONDAY, 1))
-                table.append(loads((4, MONDAY, 0)))
-                if settings:
-                    self.assertRaisesRegex(BadRequestError, "read_version", table.overwrite, new, where)
-                self.assertRaises(ledgerline.ConflictError, table.overwrite, new, where, read_version=read)
-                self.assertEqual(len(rows_of(table)), 4)
-                self.assertEqual(table.overwrite(new, where, read_version=table.version()).inserted, 1)
-                self.assertEqual(table.overwrite(new, where, read_version="none").deleted, 1)
-
-    def test_only_a_batch_that_the_table_has_is_skipped(self) -> None:
-        table = self.new_table(EVERY_TYPE.schema, "flag")
-        shuffled = EVERY_TYPE.take([3, 0, 4, 2, 1]).select(EVERY_TYPE.column_names[::-1])
-        other = EVERY_TYPE.set_column(0, "id", pa.array([1, 0, 2, 3, 4]))
-        calls = {
-            2: lambda rows, epoch: table.append(rows, app="job", epoch=epoch),
-            4: lambda rows, epoch: table.merge(rows, "id", app="job", epoch=epoch),
-            6: lambda rows, epoch: table.overwrite(rows, app="job", epoch=epoch),
-            8: lambda rows, epoch: table.delete(f"id = {int(rows is other)}", app="job", epoch=epoch),
-        }
-        for epoch, call in calls.items():
-            self.assertFalse(call(EVERY_TYPE, epoch).skipped)
-            self.assertTrue(call(pa.concat_tables([shuffled[:2], shuffled[2:]]), epoch).skipped)
-            self.assertRaisesRegex(ledgerline.ConflictError, f"no repeat.*above {epoch}", call, other, epoch)
-        for epoch, call in calls.items():
-            self.assertTrue(call(EVERY_TYPE, epoch).skipped)
-            self.assertRaisesRegex(ledgerline.ConflictError, "without it", call, EVERY_TYPE, epoch - 1)
-            self.assertRaisesRegex(ledgerline.ConflictError, "no repeat.*above 8", call, other, epoch)
-        self.assertRaisesRegex(ledgerline.ConflictError, "other rows", calls[2], other, 2)
-        self.assertRaisesRegex(ledgerline.ConflictError, "other rows", calls[4], EVERY_TYPE, 2)
-        self.assertEqual(table.version(), 4)
-
-        self.command("restore", table.name, "--version", "0")
-        calls[2](other, 2)
-        self.command("restore", table.name, "--version", "1")
-        self.assertTrue(calls[2](EVERY_TYPE, 2).skipped)
-
-    def test_a_change_of_another_field_is_no_repeat(self) -> None:
-        table = self.new_table(pa.table({"id": [1], "box": [{"w": 1, "h": 1}]}).schema)
-        wide, high = (pa.table({"id": [1], "box": [{name: 5}]}) for name in "wh")
-        table.merge(wide, "id", app="job", epoch=1)
-        self.assertTrue(table.merge(wide, "id", app="job", epoch=1).skipped)
-        self.assertRaisesRegex(ledgerline.ConflictError, "no repeat", table.merge, high, "id", app="job", epoch=1)
-
-    @unittest.expectedFailure  # journal/bugs/other-batch-under-a-used-epoch-was-skipped.md
-    def test_other_rows_are_no_repeat_after_a_rename(self) -> None:
-        table = self.new_table(pa.table({"id": [1], "n": [1]}).schema)
-        table.append(pa.table({"id": [1]}), app="job", epoch=1)
-        self.http("PATCH", table.name, {"changeColumns": {"rename": {"n": "count"}}})
-        self.assertRaises(ledgerline.ConflictError, table.append, pa.table({"id": [2]}), app="job", epoch=1)
-
-    def test_a_repeat_may_have_nested_times_that_python_cannot_hold(self) -> None:
-        def rows(day: int, micros: int) -> pa.Table:
-            box = pa.array([{"day": day}], pa.struct([("day", pa.date32())]))
-            return pa.table({"box": box, "times": pa.array([[micros]], pa.list_(pa.timestamp("us", "UTC")))})
-
-        day, micros = -719_528, 2**58
-        table = self.new_table(rows(day, micros).schema)
-        table.append(rows(day, micros), app="job", epoch=1)
-        self.assertTrue(table.append(rows(day, micros), app="job", epoch=1).skipped)
-        for other in (rows(day + 1, micros), rows(day, micros + 1)):
-            self.assertRaisesRegex(ledgerline.ConflictError, "other rows", table.append, other, app="job", epoch=1)
-
-    def test_a_worker_follows_no_link(self) -> None:
+    def test_a_linked_file_is_rewritten_like_any_other(self) -> None:
         table = self.filled()
         file = self.location(table) / table.files("id = 1")[0].path
-        outside = file.rename(self.folder / file.name)
-        file.symlink_to(outside)
-        self.assertRaisesRegex(BadRequestError, "symbolic link", table.delete, "id = 1")
-
-        file.unlink()
-        inside = outside.rename(file.with_name("moved"))
-        file.symlink_to(inside)
-        self.assertRaisesRegex(BadRequestError, "symbolic link", table.delete, "id = 1")
-
-        inside.replace(file)
+        file.symlink_to(file.rename(self.folder / file.name))
         self.assertEqual((table.delete("id = 1"), rows_of(table)), (Changed(2, deleted=1), list(self.FIRST[1:])))
 
     def test_a_statement_is_refused_a_field_that_it_would_ignore_or_lacks(self) -> None:
@@ -444,7 +312,7 @@ class ChangesTest(WithWorker):
         for token, name in ((rig.TEAM_TOKEN, others.name), (rig.TOKENS["read"], own.name)):
             routes = ledgerline._routes.TableRoutes(ledgerline.connect(self.url, token=token)._transport, name)
             with self.assertRaises(ledgerline.ForbiddenError):
-                ledgerline._statement._prepare(routes, {}, operation="delete", where="true")
+                ledgerline._statement._prepare(routes, operation="delete", where="true")
         with self.assertRaises(ledgerline.ForbiddenError):
             client._transport.send(ledgerline._transport.Request("POST", "/v1/statements?worker=w"))
 

@@ -62,7 +62,6 @@ class ClientTest(rig.Cluster):
         table = self.http("GET", "tuned")
         self.assertEqual((table["retention"], table["checkpointInterval"]), ("P30D", 50))
         settings = {"upkeep": "auto", "clusterBy": "name,id", "targetFileSize": "64MiB", "deletionVectors": "true"}
-        del table["properties"]["requireFiles"]
         self.assertEqual(table["properties"], settings | {"team": "finance"})
         for words, setting in {
             "auto or manual": {"upkeep": "yes"},
@@ -104,7 +103,7 @@ class ClientTest(rig.Cluster):
 
     def test_an_append_tells_that_it_was_skipped(self) -> None:
         table = self.new_table(ONE.schema)
-        results = [table.append(ONE, app="job", epoch=epoch) for epoch in (5, 5)] + [table.append(ONE[:0])]
+        results = [table.append(ONE, app="job", epoch=epoch) for epoch in (5, 0)] + [table.append(ONE[:0])]
         results = pickle.loads(pickle.dumps(results))
         self.assertEqual([(each, each.skipped) for each in results], [(1, False), (1, True), (1, False)])
 

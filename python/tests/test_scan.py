@@ -30,6 +30,13 @@ GROUP_ROWS = 20_000
 GROUP_BYTES = 3 * 8 * GROUP_ROWS
 COMPARISONS = [operator.eq, operator.ne, operator.lt, operator.le, operator.gt, operator.ge]
 FLOATS = pa.table({"id": range(8), "x": [math.nan, 1, -math.nan, -0.0, 0.0, None, 2, math.inf]})
+# DuckDB hands each of these to Arrow as a filter, under which other rows pass.
+FLOAT_CLAUSES = [
+    "WHERE x > 1",
+    "WHERE x IN (0, 7)",
+    "WHERE x <= 'nan'",
+    "JOIN (SELECT x FROM own WHERE id IN (0, 4)) USING (x)",
+]
 
 
 def sorted_rows(groups: int) -> pa.Table:
@@ -37,14 +44,6 @@ def sorted_rows(groups: int) -> pa.Table:
     numbers = pa.arange(0, groups * GROUP_ROWS)
     scattered = pc.bit_wise_and(pc.multiply(numbers, 0x9E3779B1), 2**32 - 1)
     return pa.table({"id": numbers, "key": scattered, "kg": pc.random(len(numbers), initializer=1)})
-
-
-def packed_bytes(rows: pa.Table) -> bytes:
-    sink = pa.BufferOutputStream()
-    with pq.ParquetWriter(sink, rows.schema, compression="none", use_dictionary=["port"], store_schema=False) as out:
-        out.write_table(rows, GROUP_ROWS)
-        out.add_key_value_metadata(_checksums.BLANK_CLAIM)
-    return _checksums.with_checksums(memoryview(sink.getvalue()).cast("B"))
 
 
 def random_filter(draw: random.Random, column: Callable[[str], Any], value: Callable[[pa.Array], Any]) -> Any:
@@ -60,6 +59,14 @@ def random_filter(draw: random.Random, column: Callable[[str], Any], value: Call
 
 def ids(scan: ledgerline.Scan) -> list[int]:
     return sorted(scan.to_table()["id"].to_pylist())
+
+
+def answers(source: object, **settings: str) -> list[Any]:
+    """DuckDB's ids for each of FLOAT_CLAUSES, in the source, or else in its own copy of FLOATS."""
+    with duckdb.connect(config={"autoinstall_known_extensions": False, **settings}) as engine:
+        engine.from_arrow(FLOATS).create("own")
+        engine.register("sample", engine.table("own") if source is None else source)
+        return [engine.sql(f"SELECT id FROM sample {clause} ORDER BY id").fetchall() for clause in FLOAT_CLAUSES]
 
 
 class ScanTest(rig.Cluster):
@@ -79,7 +86,13 @@ class ScanTest(rig.Cluster):
         return len({id(file) for file, _ in reads}), sum(size for _, size in reads)
 
     def packed(self, rows: pa.Table) -> ledgerline.Table:
-        table, content = self.new_table(rows.schema), packed_bytes(rows)
+        table, sink = self.new_table(rows.schema), pa.BufferOutputStream()
+        with pq.ParquetWriter(
+            sink, rows.schema, compression="none", use_dictionary=["port"], store_schema=False
+        ) as out:
+            out.write_table(rows, GROUP_ROWS)
+            out.add_key_value_metadata(_checksums.BLANK_CLAIM)
+        content = _checksums.with_checksums(memoryview(sink.getvalue()).cast("B"))
         (self.location(table) / "a.parquet").write_bytes(content)
         add = {"path": "a.parquet", "size": len(content), "stats": {"numRecords": len(rows)}}
         self.http("POST", f"{table.name}/commits", {"add": add})
@@ -120,7 +133,8 @@ class ScanTest(rig.Cluster):
 
     def test_the_first_rows_come_before_most_are_read(self) -> None:
         table = self.packed(sorted_rows(10))
-        with mock.patch("ledgerline._reader._BATCH_BYTES", 1), mock.patch("ledgerline._read_ahead._FIRST_BYTES", 1):
+        limits = {"_BATCH_BYTES": 1, "_FIRST_BYTES_AHEAD": 1}
+        with mock.patch.multiple("ledgerline._reader", **limits):
             for first in (lambda scan: next(scan.to_batches()), lambda scan: scan.to_polars().head(5).collect()):
                 self.assertEqual(list(first(table.scan())["id"][:1]), list(first(table.scan("id = 0"))["id"]))
                 self.assertLess(self.cost()[1], 4 * GROUP_BYTES)
@@ -131,7 +145,7 @@ class ScanTest(rig.Cluster):
         self.http("POST", f"{table.name}/commits", *({"add": {"path": path, "size": 1}} for path in paths))
         for most_bytes in (100, 300_000):
             with mock.patch.multiple("ledgerline._plan", _FIRST_PART_BYTES=most_bytes, _FILES_PER_SPLIT=3000):
-                self.assertEqual([file.path for file in table.scan().files], sorted(paths))
+                self.assertEqual(sorted(file.path for file in table.scan().files), sorted(paths))
 
     def test_the_filters_and_columns_of_polars_and_duckdb_prune(self) -> None:
         table = self.new_table(EVERY_TYPE.schema, "id")
@@ -186,6 +200,18 @@ class ScanTest(rig.Cluster):
                 found = scan.to_dataset().to_table(["id"], wanted)["id"]
                 self.assertEqual(sorted(found.to_pylist()), FLOATS.filter(wanted)["id"].to_pylist(), wanted)
 
+    def test_duckdb_filters_floats_as_on_its_own_tables(self) -> None:
+        """Expected to fail: journal/bugs/duckdb-filters-floats-by-arrows-rules.md."""
+        dataset = self.floats().to_dataset()
+        self.assertEqual(answers(dataset), answers(FLOATS), "Plain Arrow must err in the same way.")
+        with self.assertRaises(AssertionError, msg="The known bug no longer shows. Remove it from the known issues."):
+            self.assertEqual(answers(dataset), answers(None))
+        self.skipTest("Failed as expected, for the known bug duckdb-filters-floats-by-arrows-rules")
+
+    def test_duckdb_filters_floats_rightly_if_it_keeps_its_filters(self) -> None:
+        found = answers(self.floats().to_dataset(), disabled_optimizers="filter_pushdown,join_filter_pushdown")
+        self.assertEqual(found, answers(None))
+
     def test_steps_that_cannot_prune_keep_their_meaning(self) -> None:
         table = self.packed(sorted_rows(2))
         frame, dataset = table.scan().to_polars(), table.scan().to_dataset()
@@ -209,30 +235,6 @@ class ScanTest(rig.Cluster):
         saved = pickle.dumps((scan, scan.to_dataset()))
         table.append(pa.table({"id": [3]}))
         self.assertEqual([ids(each) for each in pickle.loads(saved)], [[2], [2]])
-
-    def test_a_file_is_read_by_its_own_names_after_one_of_the_same_shape(self) -> None:
-        for values in ([["a"], ["b"]], [{"n": 1}, {"n": 2}]):
-            for name in ("tags", "stops"):
-                rows = pa.table({"id": [1, 2], name: values})
-                table = self.new_table(rows.schema)
-                table.append(rows)
-                self.assertEqual(table.scan(f"{name} IS NOT NULL").to_table().to_pylist(), rows.to_pylist())
-
-    def test_repeated_text_is_read_ahead_by_its_real_size(self) -> None:
-        rows = pa.table({"note": pa.array(["x" * 4000, "y" * 4000]).take([0, 1] * 500)})
-        table = self.new_table(rows.schema)
-        for _ in range(60):
-            table.append(rows)
-        self.addCleanup(pa.set_cpu_count, pa.cpu_count())
-        pa.set_cpu_count(2)
-        self.enterContext(mock.patch("ledgerline._read_ahead._MOST_BYTES", 4 * rows.nbytes))
-        for batches in (table.scan().to_batches(), table.scan().to_dataset().to_batches()):
-            taken = opened = 0
-            for batch in batches:
-                taken, opened = taken + batch.num_rows // len(rows), opened + self.cost()[0]
-                self.assertLessEqual(opened - taken, 10)
-                self.assertLessEqual(batch.num_rows, 3 * len(rows))
-            self.assertEqual(taken, 60)
 
     def test_a_warm_scan_takes_one_request_until_the_columns_change(self) -> None:
         table, replies = self.new_table(IDS), []

@@ -275,22 +275,6 @@ class TableTest(rig.Cluster):
         table.append(series.rename_axis("wall"))
         self.assertEqual(ids(table, "wall = '2026-12-02'"), [2])
 
-    def test_an_index_that_pandas_keeps_as_a_range_is_never_dropped(self) -> None:
-        frame = pd.DataFrame({"kg": [1, 2]}, pd.RangeIndex(100, 102, name="id"))
-        table = self.new_table(pa.schema([("id", pa.int64()), ("kg", pa.int64())]))
-        file = self.location(table) / "range.parquet"
-        frame.to_parquet(file)
-
-        self.assertRaisesRegex(ledgerline.SchemaError, "pandas index 'id'", table.append, pq.read_table(file))
-        for way in (
-            ["append", str(file)],
-            ["append", "--register", str(file)],
-            ["merge", "--on=kg", f"--source={file}"],
-        ):
-            self.assertIn("pandas index 'id'", self.refusal(way[0], table.name, *way[1:]))
-        table.append(frame)
-        self.assertEqual(ids(table), [100, 101])
-
     def test_binary_takes_bytes_and_not_the_addresses_of_objects(self) -> None:
         table = self.new_table(pa.schema([("raw", pa.binary())]))
         objects = pl.DataFrame({"raw": pl.Series([b"ab"], dtype=pl.Object)})
@@ -380,56 +364,6 @@ class TableTest(rig.Cluster):
         for old, new in (("net", "tare"), ("tare", "kg")):
             self.http("PATCH", table.name, {"changeColumns": {"rename": {old: new}}})
             self.assertRaisesRegex(ledgerline.BadRequestError, "files hold as 'kg'", table.scan().to_table)
-
-    def test_a_new_name_is_refused_in_a_struct_and_after_an_import_with_physical_names(self) -> None:
-        root = self.enterContext(tempfile.TemporaryDirectory())
-        mapped = {"name": "kg", "type": "long", "metadata": {"delta.columnMapping.physicalName": "col-1"}}
-        self.http("PUT", "mapped", {"schema": [{"name": "id", "type": "long"}, mapped], "root": root})
-        imported, nested = self.client.table("mapped"), self.new_table(pa.table({"box": [{"w": 1, "kg": 1}]}).schema)
-        # Its `net` was dropped before the import.
-        self.register(imported, pa.table({"id": [1], "net": [5]}), {"path": "old.parquet", "root": root})
-        copy = "old.30e8d4b6-c3d9-3a64-9813-973a8449f445.parquet"
-        self.register(imported, pa.table({"id": [3], "net": [5]}), {"path": copy})
-        for table, name, row in (
-            (imported, "kg", {"id": 2, "net": 7}),
-            (nested, "box.kg", {"box": {"w": 2, "net": 7}}),
-        ):
-            self.command("alter", table.name, "--rename-column", f"{name}:net")
-            self.assertNotIn("5", self.command("query", f"FROM {table.name}", "--format=csv"))
-            self.assertNotIn("5", str(table.scan().to_table().to_pylist()))
-            file = self.location(table) / "own.parquet"
-            pq.write_table(pa.Table.from_pylist([row]), file)
-            add = {"add": {"path": file.name, "size": file.stat().st_size}}
-            self.http("POST", f"{table.name}/commits?schemaVersion={table.version()}", add)
-            self.assertRaisesRegex(ledgerline.BadRequestError, "files hold as", table.scan().to_table)
-            self.assertIn("files hold as", self.refusal("query", f"FROM {table.name}"))
-
-    def test_a_new_name_is_refused_in_a_table_that_was_created_with_physical_names(self) -> None:
-        """Expected to fail: journal/bugs/misnamed-files-were-read-as-null.md."""
-        table = self.new_table([{"name": "kg", "type": "long", "metadata": {"delta.columnMapping.physicalName": "c"}}])
-        self.http("PATCH", table.name, {"changeColumns": {"rename": {"kg": "net"}}})
-        file = self.location(table) / "own.parquet"
-        pq.write_table(pa.table({"net": [7]}), file)
-        self.http("POST", f"{table.name}/commits", {"add": {"path": file.name, "size": file.stat().st_size}})
-        with self.assertRaises(AssertionError, msg="The known bug no longer shows. Remove it from the known issues."):
-            self.assertRaises(ledgerline.BadRequestError, table.scan().to_table)
-        self.skipTest("Failed as expected, for the known bug misnamed-files-were-read-as-null")
-
-    def test_a_column_that_a_file_had_before_the_table_reads_alike_with_and_without_filters(self) -> None:
-        table = self.new_table(pa.schema([("id", pa.int64()), ("box", pa.struct([("w", pa.int64())]))]))
-        table.append(pa.table({"id": [0]}))
-        file = self.location(table) / "wider.parquet"
-        pq.write_table(pa.table({"id": [1], "box": [{"w": 1, "h": 5}], "kg": [5]}), file)
-        stats = {"numRecords": 1, "minValues": {"id": 1}, "maxValues": {"id": 1}, "nullCount": {"id": 0}}
-        self.http(
-            "POST", f"{table.name}/commits", {"add": {"path": file.name, "size": file.stat().st_size, "stats": stats}}
-        )
-        self.command("alter", table.name, "--add-column", "kg long, box.h long")
-
-        for where, expected in {"kg = 5 AND box.h = 5": [1], "kg IS NULL OR box.h IS NULL": [0]}.items():
-            self.assertEqual(table.scan(where).to_table()["id"].to_pylist(), expected)
-            found = self.command("query", f"SELECT list(id) AS ids FROM {table.name} WHERE {where}", "--format=json")
-            self.assertEqual(json.loads(found), {"ids": expected})
 
     def test_changed_columns_keep_their_own_values(self) -> None:
         types = {"a": "integer", "b": "float", "note": "string"}
@@ -572,8 +506,7 @@ class TableTest(rig.Cluster):
         first, second = table.changes(0)
         self.assertEqual((first.commit, first.adds, second.commit.version), (commit, table.scan(version=1).files, 2))
         self.assertEqual(list(table.changes(2, wait_seconds=1)), [])
-        self.assertEqual([table.append(IDS.empty_table(), app="a&b", epoch=3) for _ in range(2)], [3, 3])
-        self.assertRaisesRegex(ledgerline.ConflictError, "no repeat", table.append, ONE, app="a&b", epoch=3)
+        self.assertEqual(table.append(IDS.empty_table(), app="a&b", epoch=3), table.append(ONE, app="a&b", epoch=3))
         self.assertEqual(ids(table), [1, 1])
 
     def test_refusals_have_the_codes_of_the_api(self) -> None:

@@ -31,8 +31,7 @@ class NoWorkerTest(WithLoads):
         self.assertEqual(table.overwrite(loads(), "day IS NULL"), Changed(4, deleted=1))
         self.assertEqual(table.overwrite(loads(), "day IS NULL"), Changed(4))
         self.assertEqual(table.overwrite(loads((8, None, 0)), app="job", epoch=1), Changed(5, 1, 0, 2))
-        self.assertEqual(table.overwrite(loads((8, None, 0)), app="job", epoch=1), Changed(5, skipped=True))
-        self.assertRaisesRegex(ledgerline.ConflictError, "no repeat", table.overwrite, loads(), app="job", epoch=1)
+        self.assertEqual(table.overwrite(loads(), app="job", epoch=1), Changed(5, skipped=True))
         self.assertEqual(rows_of(table), [(8, None, 0)])
         self.await_no_leftovers(table)
 

@@ -1,16 +1,18 @@
 """Reads exports with delta-rs and Polars, which need a Python of their own."""
 
 import json
+import operator
 import pickle
 import sys
+from functools import reduce
 from typing import Any
 
 import polars as pl
-import polars_filters
 import pyarrow as pa
 from deltalake import DeltaTable, QueryBuilder
-from frames import flat
-from model import Filter
+from frames import BOX, flat
+from model import COMPARISONS, Filter, Term
+from values import TYPES
 
 
 def by_delta_rs(folder: str, where: Filter) -> Any:
@@ -19,7 +21,20 @@ def by_delta_rs(folder: str, where: Filter) -> Any:
 
 
 def by_polars(folder: str, where: Filter) -> Any:
-    return polars_filters.apply(pl.scan_delta(folder), where)
+    terms = [expression(term) for term in where.terms] or [pl.lit(True)]
+    joint = operator.and_ if where.joint == "AND" else operator.or_
+    return pl.scan_delta(folder).filter(reduce(joint, terms)).collect().to_arrow()
+
+
+def expression(term: Term) -> Any:
+    name = term.column.name
+    column = pl.col("box").struct.field(name.removeprefix(BOX)) if name.startswith(BOX) else pl.col(name)
+    if "NULL" in term.test:
+        return column.is_null() if term.test == "IS NULL" else column.is_not_null()
+    values = pl.Series(pa.array(term.values, TYPES[term.column.kind][0]))
+    if "IN" in term.test:
+        return column.is_in(values.implode()) if term.test == "IN" else ~column.is_in(values.implode())
+    return COMPARISONS[term.test](column, pl.lit(term.values[0], values.dtype))
 
 
 for line in sys.stdin:

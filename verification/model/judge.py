@@ -19,8 +19,6 @@ type Tally = Counter[tuple[str, ...]]
 KEY_SETS = "key-sets"
 QUICK_READERS = ("python", "spark", "trino")
 """These need no new process for a read."""
-MANIFEST_READERS = ("manifests", "stock-polars", "stock-trino")
-"""Nor do these, which filter by themselves."""
 
 
 @dataclass
@@ -51,7 +49,7 @@ class Judge:
     def glance(self, table: Table, columns: Sequence[Column], random: Random, filters: int) -> None:
         """Reads the newest version whole, and through filters and key sets on the columns that a step was about."""
         drawn = [Filter.draw(random, columns) for _ in range(filters)] if columns else []
-        for name in (name for name in QUICK_READERS + MANIFEST_READERS if name in self.readers):
+        for name in (name for name in QUICK_READERS if name in self.readers):
             for where in (Filter(), *drawn):
                 self._ask(name, Read(table, max(table.versions), None, where))
         if drawn:

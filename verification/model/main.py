@@ -43,7 +43,6 @@ def judge_for(site: Site, spark: Shell | None, trino: Shell | None) -> Judge:
     )
     judge.readers["snapshots"] = readers.PyIcebergBySnapshot(site.url)
     judge.readers["manifests"] = readers.PyIcebergByManifests(site.url)
-    judge.readers["stock-polars"] = readers.PolarsByManifests(site.url)
     if spark:
         judge.readers |= {"spark": readers.Spark(spark), "delta-spark": readers.DeltaOnSpark(spark, site)}
         judge.feeds["spark-feed"] = feeds.of_spark(readers.Spark(spark))
@@ -53,7 +52,7 @@ def judge_for(site: Site, spark: Shell | None, trino: Shell | None) -> Judge:
             "iceberg.catalog.type" = 'rest', "iceberg.rest-catalog.uri" = '{site.url}/iceberg',
             "iceberg.rest-catalog.warehouse" = 'manifests', "fs.local.enabled" = 'true', "local.location" = '/',
             "iceberg.rest-catalog.nested-namespace-enabled" = 'true',
-            "iceberg.rest-catalog.http-headers" = 'Ledgerline-Engine: trino')""")
+            "iceberg.rest-catalog.http-headers" = 'Ledgerline-Name-Mapping: true')""")
         judge.readers |= {"trino": readers.Trino(trino), "stock-trino": readers.StockTrino(trino)}
     if python := os.environ.get("DELTA_RS_PYTHON"):
         shell = Shell(site, "delta", [python, "-B", str(Path(__file__).with_name("delta_shell.py"))])

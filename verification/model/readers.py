@@ -9,10 +9,8 @@ from abc import ABC, abstractmethod
 from dataclasses import dataclass
 from functools import reduce
 from pathlib import Path
-from typing import Any, ClassVar
+from typing import Any
 
-import polars as pl
-import polars_filters
 import pyiceberg.expressions as iceberg
 from frames import flat
 from model import Filter, Row, State, Table, Term
@@ -68,10 +66,7 @@ class Reader(ABC):
 
     def may_refuse(self, read: Read, error: Exception) -> bool:
         had = {change for change, before in read.table.changes.items() if before < read.version}
-        return any(
-            re.search(self.refusals[change], f"{type(error).__name__}: {error}")
-            for change in had & self.refusals.keys()
-        )
+        return any(re.search(self.refusals[change], str(error)) for change in had & self.refusals.keys())
 
 
 class IeeeReader(Reader):
@@ -153,9 +148,7 @@ class Trino(IeeeReader):
 
 
 class StockTrino(Trino):
-    """Its Iceberg connector, on real manifests. It fails on a filter of a double that a file holds as a float."""
-
-    refusals = {"widen": "Corrupted statistics|Float cannot be cast|Unsupported Trino column type \\(double\\)"}
+    """Its Iceberg connector, on real manifests."""
 
     def source(self, read: Read) -> str:
         schema = read.table.name.rpartition(".")[0]
@@ -174,7 +167,6 @@ def _as_of(lead: str, read: Read) -> str:
 class PyIceberg(IeeeReader):
     url: str
     warehouse = "planned"
-    headers: ClassVar[dict[str, str]] = {}
     refusals = {"vectors": "deletion vector", "widen": "PyIceberg would convert|does not fit into precision"}
 
     def rows(self, read: Read) -> list[list[Any]]:
@@ -186,7 +178,7 @@ class PyIceberg(IeeeReader):
         return self.load(_named(read, "@")).scan(where)
 
     def load(self, name: str) -> Any:
-        catalog = load_catalog("ledger", uri=self.url + "/iceberg", warehouse=self.warehouse, **self.headers)
+        catalog = load_catalog("ledger", uri=self.url + "/iceberg", warehouse=self.warehouse)
         return catalog.load_table(name if "." in name else ("default", name))
 
     def can_ask(self, term: Term) -> bool:
@@ -221,60 +213,20 @@ class PyIceberg(IeeeReader):
         return kinds[term.test](term.column.name, *([term.values] if "IN" in term.test else term.values))
 
 
-REUSED_FIELD = "has a name that another had"
-
-
 class PyIcebergByManifests(PyIceberg):
     warehouse = "manifests"
-    refusals = {
-        "folder import": "refused-since-it-lacks-a-partition-column",
-        "add": f"refused-since-it-lacks-.*-which-PyIceberg-misjudges|{REUSED_FIELD}",
-        "widen": "refused-since-it-has-.*-in-32-bits",
-        "rename": REUSED_FIELD,
-    }
+    refusals = {"folder import": "refused-since-it-lacks-a-partition-column"}
 
-    def can_ask(self, term: Term) -> bool:
-        """Its lists tell the zeros apart."""
-        return super().can_ask(term) and not term.equates(0)
-
-    def may_refuse(self, read: Read, error: Exception) -> bool:
-        """It fails on a filter's number that an older file's decimal cannot hold."""
-        is_too_wide = "widen" in read.table.changes and "does not fit into precision" in str(error)
-        return is_too_wide or super().may_refuse(read, error)
-
-
-class PolarsByManifests(PyIceberg):
-    warehouse = "manifests"
-    headers = {"header.Ledgerline-Engine": "polars"}
-    refusals = {
-        "folder import": "refused-since-it-lacks-a-partition-column",
-        "widen": "SchemaError.*Decimal",
-        **dict.fromkeys(["add", "rename"], REUSED_FIELD),
-    }
-
-    def rows(self, read: Read) -> list[list[Any]]:
-        table = self.load(_named(read, "@"))
-        frame = pl.scan_iceberg(table, reader_override="native")
-        try:
-            return flat(read.names, polars_filters.apply(frame, read.where).to_pylist())
-        except FileNotFoundError as missing:
-            # Its message has only the end of the path, without the reason.
-            end = str(missing).split("...")[-1].split(" (set ")[0]
-            paths = [task.file.file_path for task in table.scan().plan_files()]
-            raise FileNotFoundError([path for path in paths if path.endswith(end)] or missing) from missing
-        except pl.exceptions.PanicException as panic:
-            raise RuntimeError(panic) from panic
-
-    def can_ask(self, term: Term) -> bool:
-        """It fails on a filter of a struct that has a decimal, or a field that was renamed."""
-        return super().can_ask(term) and "." not in term.column.name
-
-    def may_refuse(self, read: Read, error: Exception) -> bool:
-        """The manual sends it to PyIceberg's reader for files without field ids."""
-        return "failed to load 'PARQUET:field_id'" in str(error) or super().may_refuse(read, error)
-
-    def has_own_rule(self, term: Term, row: Row) -> bool:
-        return term.meets_nan(row)
+    def can_read(self, read: Read) -> bool:
+        """Its lists tell the zeros apart, and it converts a number to a file's narrower type."""
+        narrow = {c.serial: c.kind for state in reversed(read.table.versions.values()) for c in state.columns}
+        is_widened = any(narrow[term.column.serial] != term.column.kind for term in read.where.terms)
+        may_be_widened = "widen" in read.table.changes and min(read.table.versions) > 0
+        return (
+            super().can_read(read)
+            and not any(term.equates(0) for term in read.where.terms)
+            and not (is_widened or (may_be_widened and bool(read.where.terms)))
+        )
 
 
 class PyIcebergBySnapshot(PyIceberg):

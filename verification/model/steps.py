@@ -520,7 +520,6 @@ class Steps:
 
     def _add(self, spark: Statements | None, column: Column) -> None:
         self._alter(spark, f"--add-column={column.name} {column.kind}", f"ADD COLUMN {column.name} {column.kind}")
-        self.table.expect("add")
         self._note_columns([*self.table.newest.columns, column])
 
     def _alter(self, spark: Statements | None, option: str, clause: str) -> None:

@@ -4,7 +4,6 @@ from typing import Any
 
 import pyarrow as pa
 
-from ._epochs import UsedEpoch
 from ._new_files import NewFiles, lay_out
 from ._routes import TableRoutes, target
 from ._transport import Request, is_json
@@ -33,8 +32,6 @@ def append(routes: TableRoutes, rows: pa.Table, options: dict[str, Any]) -> Appe
         "POST", route, files.actions(), headers, is_write=True, is_whole=is_json, before_attempt=require_files
     )
     result = routes.send(request).json()
-    if result.get("skipped"):
-        UsedEpoch(routes, routes.describe(), options["app"], options["epoch"]).require_same_rows(files.entries())
-    else:
+    if not result.get("skipped"):
         files.keep(result["version"])
     return Appended(result["version"], result.get("skipped", False))

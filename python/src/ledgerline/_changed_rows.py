@@ -9,7 +9,6 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from . import _data_file, _log
-from ._fingerprint import spelled
 from ._routes import TableRoutes
 from ._schema import Column, arrow_schema, columns_of
 from ._spares import original_root
@@ -69,7 +68,7 @@ class ChangedRows:
         after = self._read(added, ended)
         key = None
         if before.num_rows and after.num_rows:
-            before, after = without_shared(before, after)
+            before, after = _without_shared(before, after)
             key = self._key_of(commit)
         return pa.concat_tables(
             [
@@ -122,7 +121,7 @@ def _pieces(change: Change) -> list[Change]:
     return [change] if change.commit.data_change or not change.adds else []
 
 
-def without_shared(before: pa.Table, after: pa.Table) -> tuple[pa.Table, pa.Table]:
+def _without_shared(before: pa.Table, after: pa.Table) -> tuple[pa.Table, pa.Table]:
     """The rows that each has more often than the other."""
     rows = pa.concat_tables([before, after])
     values = {str(number): _comparable(column) for number, column in enumerate(rows.columns)}
@@ -142,12 +141,9 @@ def _comparable(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """Arrow cannot group by nested values, and tells NaNs apart by their bits."""
     if pa.types.is_floating(column.type):
         return pc.if_else(pc.is_nan(column), pa.scalar(float("nan"), column.type), column)
-    return _as_bytes(column) if pa.types.is_nested(column.type) else column
-
-
-def _as_bytes(column: pa.ChunkedArray) -> pa.ChunkedArray:
-    """Python's own objects cannot hold every date and time."""
-    return pa.chunked_array([spelled(chunk) for chunk in column.chunks if len(chunk)], pa.large_binary())
+    if not pa.types.is_nested(column.type):
+        return column
+    return pa.chunked_array([[repr(value) for value in chunk.to_pylist()] for chunk in column.chunks], pa.string())
 
 
 def _shares_key(rows: pa.Table, others: pa.Table, key: list[list[str]] | None) -> pa.Array:
@@ -157,9 +153,9 @@ def _shares_key(rows: pa.Table, others: pa.Table, key: list[list[str]] | None) -
     return pa.array([values in theirs for values in _keys_in(rows, key)], pa.bool_())
 
 
-def _keys_in(rows: pa.Table, key: list[list[str]]) -> list[tuple[bytes, ...]]:
+def _keys_in(rows: pa.Table, key: list[list[str]]) -> list[str]:
     columns = [pc.struct_field(rows[name], fields) if fields else rows[name] for name, *fields in key]
-    return list(zip(*(_as_bytes(column).to_pylist() for column in columns), strict=True))
+    return [repr(values) for values in zip(*(column.to_pylist() for column in columns), strict=True)]
 
 
 def _labelled(rows: pa.Table, types: pa.Array, commit: Commit) -> pa.Table:

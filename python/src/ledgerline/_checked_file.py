@@ -4,7 +4,7 @@ import bisect
 import functools
 import os
 import threading
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from typing import cast
@@ -101,7 +101,7 @@ class CheckedFile:
             raise damaged(self.name, f"its crc32c is {found}, but it was committed with {entry.crc32c}")
         self._fetch_end(tail_start(self))
         self._sums = block_sums_of(self, self.name)
-        self.has_identity = require_identity(self, self.name, entry.modification_time)
+        require_identity(self, self.name, entry.modification_time)
         self.is_whole = self._end_start == 0
         if self.is_whole and self._sums:
             self._sums.require_match([(0, self._end)])
@@ -208,10 +208,7 @@ def _parts_in(stretches: list[tuple[int, memoryview]], wanted: range) -> list[me
 
 
 class _KeptFiles:
-    """Large files on S3 that were read lately, if their names stand for their bytes.
-
-    Any other name may come to hold other rows, which a kept footer's bounds would hide.
-    """
+    """Large files on S3 that were read lately. A kept footer cannot mislead: later blocks must match its sums."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
@@ -225,10 +222,8 @@ class _KeptFiles:
             return self._files.get(key)
 
     def offer(self, place: _Place, file: CheckedFile) -> None:
-        if file.is_whole or not (file.has_identity and file.has_checksums):
-            return
         with self._lock:
-            if self._files.setdefault(self._key(place), file) is file:
+            if file.has_checksums and not file.is_whole and self._files.setdefault(self._key(place), file) is file:
                 self._bytes += file.held_bytes
             while self._bytes > _KEPT_FOOTER_BYTES:
                 self._bytes -= self._files.popitem(last=False)[1].held_bytes
@@ -239,34 +234,34 @@ class _KeptFiles:
 
 
 def open_each(entries: Iterable[DataFile], location: str, first_at_once: int) -> Iterator[tuple[DataFile, CheckedFile]]:
-    """In the entries' order. Those on S3 are fetched side by side, and more at once with each that is taken."""
+    """Those on S3 come as they arrive. More are underway at once with each that is taken."""
     kept, running = _kept_files(os.getpid()), SideBySide()
-    underway: deque[tuple[_Place, Job | CheckedFile | None]] = deque()
+    underway: dict[Job, _Place] = {}
     at_once, held_bytes = first_at_once, 0
 
-    def oldest() -> tuple[DataFile, CheckedFile]:
+    def arrived() -> tuple[DataFile, CheckedFile]:
         nonlocal at_once, held_bytes
-        place, source = underway.popleft()
-        if isinstance(source, Job):
-            end = running.result_of(source)
-            at_once, held_bytes = min(_MOST_AT_ONCE, at_once + 1), held_bytes - len(end)
-            source = CheckedFile(place, end)
-            kept.offer(place, source)
-        elif source is None:
-            source = CheckedFile(place, *place.read([_first_read(place.entry.size)]))
-        return place.entry, source
+        job = running.take()
+        place, end = underway.pop(job), job.result()
+        at_once, held_bytes = min(_MOST_AT_ONCE, at_once + 1), held_bytes - len(end)
+        file = CheckedFile(place, end)
+        kept.offer(place, file)
+        return place.entry, file
 
     for entry in entries:
         place, first = _Place(entry, location), _first_read(entry.size)
-        source: Job | CheckedFile | None = kept.find(place) if place.is_remote and first.start else None
-        if place.is_remote and source is None:
-            source, held_bytes = place.job(first), held_bytes + len(first)
-            running.start(source)
-        underway.append((place, source))
-        while underway and (not held_bytes or len(underway) >= at_once or held_bytes >= _MOST_BYTES_AT_ONCE):
-            yield oldest()
+        if not place.is_remote:
+            yield entry, CheckedFile(place, *place.read([first]))
+        elif first.start and (known := kept.find(place)) is not None:
+            yield entry, known
+        else:
+            job = place.job(first)
+            underway[job], held_bytes = place, held_bytes + len(first)
+            running.start(job)
+            while len(underway) >= at_once or held_bytes >= _MOST_BYTES_AT_ONCE:
+                yield arrived()
     while underway:
-        yield oldest()
+        yield arrived()
 
 
 @functools.cache

@@ -52,8 +52,12 @@ class _Conformer:
         return [places.get(name) for name in wanted]
 
     def _array(self, array: pa.Array, column: Column, path: str, absent_parents: int = 0) -> pa.Array:
-        array = decoded(array)
-        if isinstance(array.type, pa.BaseExtensionType) and not self.is_input:
+        if pa.types.is_dictionary(array.type):
+            values = array.dictionary
+            array = values.cast(_WITH_LONG_OFFSETS.get(values.type, values.type)).take(array.indices)
+        elif pa.types.is_run_end_encoded(array.type):
+            array = pc.run_end_decode(array)
+        elif isinstance(array.type, pa.BaseExtensionType) and not self.is_input:
             array = array.storage
         if self.is_input and not column.nullable and array.null_count > absent_parents:
             raise SchemaError(f"'{path}' is NOT NULL, and some rows lack it or hold a null. Give each a value.")
@@ -64,7 +68,7 @@ class _Conformer:
             return self._struct(array, column, target, path)
         if column.kind == "array" and is_list(array.type):
             elements = self._array(array.flatten(), column.children[0], f"{path}.element")
-            return pa.ListArray.from_arrays(offsets_of(array), elements, target, mask=array.is_null())
+            return pa.ListArray.from_arrays(_offsets(array), elements, target, mask=array.is_null())
         if column.kind == "map" and _is_map(array.type):
             return self._map(array, column, target, path)
         if array.type == target:
@@ -101,7 +105,7 @@ class _Conformer:
         )
         if keys.null_count:
             raise SchemaError(f"A map in '{path}' has a null key. Give each entry a key.")
-        offsets = offsets_of(array)
+        offsets = _offsets(array)
         if self.is_input and _repeats_a_key(offsets, keys):
             raise SchemaError(f"A map in '{path}' has the same key twice. Keep one entry.")
         return pa.MapArray.from_arrays(offsets, keys, values, target, mask=array.is_null())
@@ -115,14 +119,6 @@ class _Conformer:
         if is_text(target) or is_bytes(target):
             return is_text(source) or is_bytes(source)
         return _is_number(source) and _is_number(target)
-
-
-def decoded(array: pa.Array) -> pa.Array:
-    """Without a dictionary or runs."""
-    if pa.types.is_dictionary(array.type):
-        values = array.dictionary
-        return values.cast(_WITH_LONG_OFFSETS.get(values.type, values.type)).take(array.indices)
-    return pc.run_end_decode(array) if pa.types.is_run_end_encoded(array.type) else array
 
 
 def _hint(target: pa.DataType) -> str:
@@ -142,7 +138,7 @@ def _is_map(kind: pa.DataType) -> bool:
     return bool(pa.types.is_map(kind))
 
 
-def offsets_of(lists: pa.Array) -> pa.Array:
+def _offsets(lists: pa.Array) -> pa.Array:
     """Those of the flattened lists: from 0, and with nothing behind a null."""
     lengths = pc.list_value_length(lists).fill_null(0).cast(pa.int32())
     return pa.concat_arrays([pa.array([0], pa.int32()), pc.cumulative_sum_checked(lengths)])

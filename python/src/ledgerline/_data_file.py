@@ -1,7 +1,6 @@
 """Reads row groups of a data file as rows of its table."""
 
 import functools
-import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
@@ -20,7 +19,6 @@ from ._vectors import deleted_mask
 from .errors import BadRequestError, CorruptError, SchemaError
 from .records import DataFile
 
-_IMPORTED_COPY = re.compile(r"\.[0-9a-f]{8}-[0-9a-f]{4}-3[-0-9a-f]{21}\.parquet$")
 _REWRITE = "Read the table with 'ledgerline query' or Spark, or replace the file as docs/input-files.md says."
 _SPARSE = 8
 _FEWEST_CODED_ROWS = 4096
@@ -36,7 +34,7 @@ class Projection:
         self.held = [column for column in columns if column.name.lower() not in partitions]
         self.stored_names = [column.physical_name.lower() for column in self.held]
         self.of_partitions = [(at, field) for at, field in enumerate(self.schema) if field.name.lower() in partitions]
-        self.renamed = list(_renamed_among(self.held, ()))
+        self.renamed = [column for column in self.held if column.unstored_names]
         self._held_schema = arrow_schema(self.held)
         self.is_flat = not any(column.children for column in self.held)
 
@@ -51,24 +49,20 @@ class Projection:
         return all(column.name == column.physical_name for column in self.held)
 
 
-def _renamed_among(columns: Sequence[Column], parent: tuple[str, ...]) -> Iterator[tuple[tuple[str, ...], Column]]:
-    """Each with the stored path of its struct."""
-    for column in columns:
-        if column.unstored_names:
-            yield parent, column
-        if column.kind == "struct":
-            yield from _renamed_among(column.children, (*parent, column.physical_name.lower()))
-
-
 class OpenDataFile:
     """A file whose footer has been read. Threads may share it."""
+
+    _last_layout: Layout | None = None
 
     def __init__(self, entry: DataFile, file: CheckedFile) -> None:
         self.entry = entry
         self._file = file
         with self._errors():
             self.footer = self._file.footer()
-            self._layout = Layout(self.footer)
+            layout = OpenDataFile._last_layout
+            if layout is None or not layout.schema.equals(self.footer.schema):
+                layout = OpenDataFile._last_layout = Layout(self.footer)
+        self._layout = layout
         self.group_rows = [self.footer.row_group(group).num_rows for group in range(self.footer.num_row_groups)]
 
     @property
@@ -83,7 +77,7 @@ class OpenDataFile:
         for name in path[1:]:
             steps.append(find(steps[-1].children, name))
         with self._errors():
-            return self._layout.bounds([step.physical_name for step in steps], steps[-1].arrow_type())
+            return self._layout.bounds(self.footer, [step.physical_name for step in steps], steps[-1].arrow_type())
 
     def decoded_bytes(self, group: int, projection: Projection) -> int:
         """A guess, from below: values that are encoded by a dictionary can be much larger."""
@@ -135,7 +129,7 @@ class OpenDataFile:
         return is_sparse and projection.is_flat and b"ARROW:schema" not in (self.footer.metadata or {})
 
     def _is_coded_text(self, leaf: int, groups: Sequence[int]) -> bool:
-        if not self._layout.is_text(leaf):
+        if leaf not in self._layout.text_leaves:
             return False
         chunks = (self.footer.row_group(group).column(leaf) for group in groups)
         return all(chunk.has_dictionary_page and "DELTA" not in "".join(chunk.encodings) for chunk in chunks)
@@ -153,9 +147,8 @@ class OpenDataFile:
 
     def _require_stored_names(self, projection: Projection) -> None:
         """The values of a writer that went by a renamed column's new name would be read as null."""
-        for parent, column in projection.renamed:
-            is_imported = self.entry.root or _IMPORTED_COPY.search(self.entry.path)
-            names = set() if column.came_with_mapping and is_imported else self._layout.names_in(parent)
+        names = self._layout.leaves.keys()
+        for column in projection.renamed:
             if (shown := column.unstored_names & names) and column.physical_name.lower() not in names:
                 raise SchemaError(f"It has '{min(shown)}', which the table's files hold as '{column.physical_name}'.")
 
@@ -181,12 +174,12 @@ class OpenDataFile:
         rows = rows_in("us")
         if rows.num_rows != count:
             raise OSError(f"it holds {rows.num_rows} rows where its footer says {count}")
-        if self._layout.has_int96(leaves):
+        if self._layout.has_int96:
             # Microseconds drop digits, and nanoseconds wrap around outside 1677 to 2262, as the multiplication does.
             for (name, micros), (_, nanos) in zip(_times(rows), _times(rows_in("ns")), strict=True):
                 if micros.type != nanos.type and pc.multiply(micros.cast(pa.int64()), 1000) != nanos.cast(pa.int64()):
                     raise SchemaError(f"'{name}' has a timestamp that is finer than a microsecond.")
-        if self._layout.has_legacy_calendar():
+        if self._layout.has_legacy_calendar(self.footer):
             _require_modern_times(rows)
         return rows
 

@@ -1,94 +1,75 @@
 """A scan as a dataset of pyarrow. DuckDB and Polars call its methods with their columns and filters."""
 
 import functools
-import sys
+import re
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 import pyarrow.dataset as ds
 from pyarrow import fs
 
-from ._engine_filters import Meaning, RowFilter, as_arrow_means, as_duckdb_means, as_polars_means
+from ._filters import UNKNOWN, Field, Filter, both, either
 
 if TYPE_CHECKING:
     from .scan import Scan
 
-
-class _ScannerMethod:
-    """DuckDB looks `scanner` up in a dataset's class, and pyarrow's users in the dataset."""
-
-    def __get__(self, dataset: "ScanDataset | None", owner: type) -> Callable[..., Any]:
-        return _scanner_for_duckdb if dataset is None else dataset._any_scanner
+_OPERATORS = {"equal": "=", "not_equal": "<>", "less": "<", "less_equal": "<=", "greater": ">", "greater_equal": ">="}
+_STEP = re.compile(r"^(\w+): '(.*)'$", re.MULTILINE)
 
 
 class ScanDataset(ds.FileSystemDataset):  # type: ignore[misc]
     """Arrow's own code, as in a join, cannot call these methods. It finds one file, which is made when it is opened."""
 
-    scanner = _ScannerMethod()
-
-    def __init__(self, scan: "Scan", own: ds.Expression | None = None) -> None:
+    def __init__(self, scan: "Scan") -> None:
         spool, form = fs.PyFileSystem(_Spool(scan)), ds.IpcFileFormat()
         super().__init__([form.make_fragment("rows", spool)], scan.schema, form, spool)
-        self._scan, self._own = scan, own
-        if own is not None:
-            self._scan_options = {"filter": own}
+        self._scan = scan
 
     def __reduce__(self) -> tuple[object, ...]:
-        return ScanDataset, (self._scan, self._own)
-
-    def __copy__(self) -> "ScanDataset":
-        return ScanDataset(self._scan, self._own)
+        return ScanDataset, (self._scan,)
 
     def filter(self, expression: ds.Expression) -> "ScanDataset":
-        if not isinstance(expression, ds.Expression):
-            raise TypeError(f"The filter must be an expression of pyarrow, not {type(expression).__name__}.")
-        return ScanDataset(self._scan, expression if self._own is None else self._own & expression)
+        filtered = ScanDataset(self._scan)
+        filtered._scan_options = {"filter": self._with_own(expression)}
+        return filtered
 
-    def _any_scanner(self, columns: Any = None, *others: Any, **options: Any) -> Any:
-        """`write_dataset` names no columns, and takes only Arrow's own scanner."""
+    def scanner(self, columns: Any = None, *others: Any, **options: Any) -> Any:
+        """DuckDB always names columns. `write_dataset` names none, and takes only Arrow's own scanner."""
         return (super().scanner if columns is None else self._scanner)(columns, *others, **options)
 
-    def _scanner(
-        self, columns: Any = None, filter: Any = None, *others: Any, meaning: Meaning = as_arrow_means, **options: Any
-    ) -> Any:
+    def _scanner(self, columns: Any = None, filter: Any = None, *others: Any, **options: Any) -> Any:
         if others or not (columns is None or isinstance(columns, list) and {*columns} <= {*self.schema.names}):
             return super().scanner(columns, filter, *others, **options)
         in_full = functools.partial(super().scanner, columns, filter, **options)
-        names = self.schema.names if columns is None else columns
-        filters = [] if self._own is None else [as_arrow_means(self._own, self.schema, names)]
-        filters += [] if filter is None else [meaning(filter, self.schema, names)]
-        return _Scanner(self._scan, names, filters, options.get("batch_size"), in_full)
+        return _Scanner(self._scan, columns, self._with_own(filter), options.get("batch_size"), in_full)
 
     def to_batches(self, *arguments: Any, **options: Any) -> Iterator[pa.RecordBatch]:
-        return iter(self._scanner(*arguments, meaning=_callers_meaning(), **options).to_batches())
+        return iter(self._scanner(*arguments, **options).to_batches())
 
     def to_table(self, *arguments: Any, **options: Any) -> pa.Table:
-        return self._scanner(*arguments, meaning=_callers_meaning(), **options).to_table()
+        return self._scanner(*arguments, **options).to_table()
 
     def head(self, num_rows: int, *arguments: Any, **options: Any) -> pa.Table:
-        return self._scanner(*arguments, meaning=_callers_meaning(), **options).head(num_rows)
+        return self._scanner(*arguments, **options).head(num_rows)
 
     def count_rows(self, filter: Any = None, *others: Any, **options: Any) -> int:
         return int(self._scanner([], filter, *others, **options).count_rows())
 
-
-def _callers_meaning() -> Meaning:
-    """For a method of the dataset. Only its caller tells a filter of Polars from the same one of pyarrow."""
-    caller = sys._getframe(1).f_back
-    is_polars = caller and caller.f_globals.get("__name__", "").startswith("polars.")
-    return as_polars_means if is_polars else as_arrow_means
+    def _with_own(self, other: ds.Expression | None) -> ds.Expression | None:
+        own = self._scan_options.get("filter")
+        return other if own is None else own if other is None else own & other
 
 
 class _Scanner:
     """Reads on its caller's thread. If Arrow's threads called Python, the process would hang at exit after a LIMIT."""
 
     def __init__(
-        self, scan: "Scan", names: list[str], filters: list[RowFilter], batch_rows: int | None, in_full: Any
+        self, scan: "Scan", names: list[str] | None, wanted: ds.Expression | None, batch_rows: int | None, in_full: Any
     ) -> None:
-        self._scan, self._names, self._filters = scan, names, filters
-        self._batch_rows, self._in_full = batch_rows, in_full
+        self._scan, self._wanted, self._batch_rows, self._in_full = scan, wanted, batch_rows, in_full
+        self._names = scan.schema.names if names is None else names
         self.projected_schema = pa.schema([scan.schema.field(name) for name in self._names])
 
     def __getattr__(self, name: str) -> Any:
@@ -115,14 +96,10 @@ class _Scanner:
         return pa.Table.from_batches(taken, self.projected_schema)
 
     def _batches(self, *, wants_all: bool) -> Iterator[pa.RecordBatch]:
-        where = " AND ".join(each.implied for each in self._filters if each.implied)
-        needed = {*self._names, *(name for each in self._filters for name in each.names)}
-        # In the scan's order, since a filter may name a column by its place.
-        names = [name for name in self._scan.schema.names if name in needed]
-        for rows in self._scan._narrowed(where, names)._tables(wants_all=wants_all):
-            for each in self._filters:
-                rows = each.apply(rows)
-            yield from rows.select(self._names).to_batches(self._batch_rows)
+        where, tested = (None, []) if self._wanted is None else _implied_by(self._wanted, self._scan.schema)
+        for rows in self._scan._narrowed(where, [*self._names, *tested])._tables(wants_all=wants_all):
+            matching = rows if self._wanted is None else rows.filter(self._wanted)
+            yield from matching.select(self._names).to_batches(self._batch_rows)
 
 
 class _Spool(fs.FSSpecHandler):  # type: ignore[misc]
@@ -145,9 +122,76 @@ class _Spool(fs.FSSpecHandler):  # type: ignore[misc]
         return pa.BufferReader(self._rows)
 
 
-def _scanner_for_duckdb(dataset: ScanDataset, columns: Any = None, filter: Any = None, **options: Any) -> Any:
-    duckdb = sys.modules.get("duckdb")
-    # From release 2 on, it spells its rules out.
-    if filter is not None and duckdb and duckdb.__version__.startswith(("0.", "1.")):
-        return dataset._scanner(columns, filter, meaning=as_duckdb_means, **options)
-    return dataset.scanner(columns, filter=filter, **options)
+def _implied_by(expression: ds.Expression, schema: pa.Schema) -> tuple[str | None, list[str]]:
+    """A condition, and the columns that the expression needs.
+
+    Arrow shows an expression only as it pickles it: the steps are a schema's metadata, and the literals its columns.
+    """
+    try:
+        [saved] = expression.__reduce__()[1]
+        literals = pa.ipc.open_file(saved).get_batch(0)
+        # Only the text has a key more than once. A name with a line break would pass for a step in it.
+        if not any("\n" in str(field) for field in schema):
+            text = literals.schema.to_string(truncate_metadata=False).partition("-- schema metadata --")[2]
+            steps = _Steps(_STEP.findall(text), literals, schema)
+            return _as_filter(steps.next()).if_true, steps.names
+    except (pa.ArrowException, ValueError, LookupError, RecursionError):
+        pass
+    return None, schema.names
+
+
+class _Steps:
+    def __init__(self, steps: list[tuple[str, str]], literals: pa.RecordBatch, schema: pa.Schema) -> None:
+        self._steps, self._literals, self._schema = steps[::-1], literals, schema
+        self.names: list[str] = []
+
+    def next(self) -> Filter | Field | pa.Scalar:
+        match self._steps.pop():
+            case "literal" | "options", column:
+                return self._literals.column(int(column))[0]
+            case "field_ref", name:
+                return self._field([name])
+            case "nested_field_ref", count:
+                return self._field([self._steps.pop()[1] for _ in range(int(count))])
+            case "call", function:
+                arguments = []
+                while self._steps[-1][0] != "end":
+                    arguments.append(self.next())
+                self._steps.pop()
+                return _called(function, arguments)
+        raise ValueError("an unknown step")
+
+    def _field(self, path: list[str]) -> Field:
+        field = Field.named(path[0], self._schema)
+        for name in path[1:]:
+            field = field and field.member(name)
+        if field is None:
+            raise LookupError(path)
+        self.names.append(path[0])
+        return field
+
+
+def _called(function: str, arguments: list[Any]) -> Filter:
+    """A function's options are its last argument."""
+    match function, arguments:
+        case "and_kleene", _:
+            return both([_as_filter(each) for each in arguments])
+        case "or_kleene", _:
+            return either([_as_filter(each) for each in arguments])
+        case "invert", [inner]:
+            return ~_as_filter(inner)
+        case _, [Field() as field, pa.Scalar() as value] if function in _OPERATORS:
+            return field.compared(_OPERATORS[function], value)
+        case "is_valid", [Field() as field]:
+            return ~field.is_null()
+        case "is_null", [Field() as field, options] if not options["nan_is_null"].as_py():
+            return field.is_null()
+        case "is_in", [Field() as field, options]:
+            return field.among(options["value_set"].values)
+    return UNKNOWN
+
+
+def _as_filter(value: object) -> Filter:
+    if isinstance(value, Field):
+        return value.compared("=", pa.scalar(True))
+    return value if isinstance(value, Filter) else UNKNOWN

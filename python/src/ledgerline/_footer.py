@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import pyarrow as pa
@@ -17,37 +17,35 @@ _FIRST_RELIABLE = {"parquet-mr": (1, 10), "parquet-cpp-arrow": (12, 0), "DuckDB"
 
 
 class Layout:
-    """The leaves of one file's schema, by their names in lower case."""
+    """The leaves of a Parquet schema, by their names in lower case. Many files share one."""
 
     def __init__(self, footer: pq.FileMetaData) -> None:
-        self._footer, self._schema = footer, footer.schema
+        self.schema = footer.schema
         reader = pq.ParquetReader()
         reader.open(pa.py_buffer(b""), metadata=footer, pre_buffer=False)
-        self._paths = [tuple(map(str.lower, path)) for path in reader.column_paths]
+        self._paths = [tuple(step.lower() for step in path) for path in reader.column_paths]
         self.leaves: dict[str, list[int]] = {}
         for leaf, path in enumerate(self._paths):
             self.leaves.setdefault(path[0], []).append(leaf)
+        columns = [self.schema.column(leaf) for leaf in range(len(self._paths))]
+        self.has_int96 = any(column.physical_type == "INT96" for column in columns)
+        self.text_leaves = {
+            leaf
+            for leaf, column in enumerate(columns)
+            if column.logical_type.type == "STRING" and len(self._paths[leaf]) == 1 and not column.max_repetition_level
+        }
 
-    def names_in(self, group: tuple[str, ...]) -> set[str]:
-        return {path[len(group)] for path in self._paths if len(path) > len(group) and path[: len(group)] == group}
-
-    def has_int96(self, leaves: Iterable[int]) -> bool:
-        return any(self._schema.column(leaf).physical_type == "INT96" for leaf in leaves)
-
-    def is_text(self, leaf: int) -> bool:
-        """And a column by itself."""
-        column = self._schema.column(leaf)
-        return column.logical_type.type == "STRING" and len(self._paths[leaf]) == 1 and not column.max_repetition_level
-
-    def bounds(self, stored_path: Sequence[str], kind: pa.DataType) -> tuple[pa.Array, pa.Array] | None:
+    def bounds(
+        self, footer: pq.FileMetaData, stored_path: Sequence[str], kind: pa.DataType
+    ) -> tuple[pa.Array, pa.Array] | None:
         """None if they are in any doubt. So floats have none: writers leave NaN out."""
-        footer, path = self._footer, tuple(step.lower() for step in stored_path)
+        path = tuple(step.lower() for step in stored_path)
         if self._paths.count(path) != 1 or not _is_reliable(footer.created_by or ""):
             return None
         leaf = self._paths.index(path)
-        column = self._schema.column(leaf)
+        column = self.schema.column(leaf)
         read = None if column.max_repetition_level else _bounds_reader(column, kind)
-        if read is None or (pa.types.is_temporal(kind) and self.has_legacy_calendar()):
+        if read is None or (pa.types.is_temporal(kind) and self.has_legacy_calendar(footer)):
             return None
         chunks = (footer.row_group(group).column(leaf).statistics for group in range(footer.num_row_groups))
         try:
@@ -56,13 +54,12 @@ class Layout:
         except (ValueError, OverflowError):  # Text that is cut inside a character, or a number that does not fit.
             return None
 
-    def has_legacy_calendar(self) -> bool:
-        metadata = self._footer.metadata or {}
+    def has_legacy_calendar(self, footer: pq.FileMetaData) -> bool:
+        metadata = footer.metadata or {}
         release = metadata.get(b"org.apache.spark.version", b"")
         if release.startswith((b"1.", b"2.")) or b"org.apache.spark.legacyDateTime" in metadata:
             return True
-        has_legacy_int96 = release.startswith(b"3.0.") or b"org.apache.spark.legacyINT96" in metadata
-        return has_legacy_int96 and self.has_int96(range(len(self._paths)))
+        return self.has_int96 and (release.startswith(b"3.0.") or b"org.apache.spark.legacyINT96" in metadata)
 
 
 def _is_reliable(created_by: str) -> bool:

@@ -15,16 +15,12 @@ def identity(file: memoryview, modification_time: int) -> uuid.UUID:
     return uuid.UUID(bytes=struct.pack(">QII", random, _seal(random, len(file), modification_time), sum_of_tail(file)))
 
 
-def require_identity(file: Bytes, name: str, modification_time: int) -> bool:
-    """Takes a file of the committed size. Returns whether its name stands for its bytes."""
-    if not (named := _NAME.search(name)):
-        return False
-    random, seal, tail_sum = struct.unpack(">QII", uuid.UUID(named[1]).bytes)
-    if seal != _seal(random, len(file), modification_time):
-        return False
-    if tail_sum != sum_of_tail(file):
-        raise damaged(name, "it is not the file that was committed")
-    return True
+def require_identity(file: Bytes, name: str, modification_time: int) -> None:
+    """Takes a file of the committed size."""
+    if named := _NAME.search(name):
+        random, seal, tail_sum = struct.unpack(">QII", uuid.UUID(named[1]).bytes)
+        if seal == _seal(random, len(file), modification_time) and tail_sum != sum_of_tail(file):
+            raise damaged(name, "it is not the file that was committed")
 
 
 def _seal(random: int, size: int, modification_time: int) -> int:

@@ -22,10 +22,7 @@ def as_arrow(rows: Any) -> pa.Table:
             table = _from_pandas(rows)
         else:
             table = rows if isinstance(rows, pa.Table) else pa.table(rows)
-            _require_index_stored(table)
         if pandas and isinstance(rows, pandas.Series):
-            if named := [name for name in rows.index.names if name is not None]:
-                raise SchemaError(f"The series has the index '{named[0]}', which would be lost. Give a DataFrame.")
             _require_unchanged(rows, "", pa.struct(table.schema))
         table.validate(full=True)
     except (TypeError, ValueError, OverflowError, pa.ArrowNotImplementedError) as refused:
@@ -50,38 +47,6 @@ def schema_of(given: Any) -> pa.Schema:
             f"The schema is a {type(given).__name__} that Arrow cannot read as one. Give a schema of Arrow or Polars,"
             " an Arrow table or a DataFrame."
         ) from refused
-
-
-def uneven_dicts(rows: Any) -> dict[str, str]:
-    """By column, a field that some of pandas' dicts have and others lack. Lists are left alone."""
-    pandas = sys.modules.get("pandas")
-    if pandas and isinstance(rows, pandas.Series):
-        paths = _uneven_paths(rows.tolist()) if rows.dtype == object else []
-    elif pandas and isinstance(rows, pandas.DataFrame):
-        columns = ((str(name), values) for name, values in rows.items() if values.dtype == object)
-        paths = [(name, *path) for name, values in columns for path in _uneven_paths(values.tolist())]
-    else:
-        paths = []
-    return {path[0]: ".".join(path) for path in paths}
-
-
-def _uneven_paths(values: list[Any]) -> list[tuple[str, ...]]:
-    dicts = [value for value in values if isinstance(value, dict)]
-    paths: list[tuple[str, ...]] = []
-    for key in dict.fromkeys(key for each in dicts for key in each):
-        name, given = key.decode() if isinstance(key, bytes) else key, [each[key] for each in dicts if key in each]
-        paths += [(name,)] if len(given) < len(dicts) else [(name, *path) for path in _uneven_paths(given)]
-    return paths
-
-
-def _require_index_stored(table: pa.Table) -> None:
-    """pandas notes evenly spaced numbers as a range, which says nothing once rows have been filtered or sorted."""
-    for index in (table.schema.pandas_metadata or {}).get("index_columns", []) if table.num_rows else ():
-        if isinstance(index, dict) and index.get("name") not in (None, *table.column_names):
-            raise SchemaError(
-                f"The rows have the pandas index '{index['name']}' only as a range in their metadata, so its values"
-                " would be lost. Give their to_pandas(), or leave it out with replace_schema_metadata()."
-            )
 
 
 def _from_pandas(frame: Any) -> pa.Table:

@@ -86,23 +86,19 @@ def tags(routes: TableRoutes) -> dict[str, int]:
 
 
 def history(routes: TableRoutes, limit: int, before: int | None) -> list[Commit]:
-    return [_commit(entry) for entry in history_entries(routes, limit, before)]
-
-
-def history_entries(routes: TableRoutes, limit: int, before: int | None) -> list[dict[str, Any]]:
     request = Request("GET", target("/history", limit=limit, before=before), is_whole=is_json)
-    return list(routes.send(request).json()["commits"])
+    return [_commit(entry) for entry in routes.send(request).json()["commits"]]
 
 
 def changes(routes: TableRoutes, after: int, wait_seconds: int, knows_vectors: bool) -> Iterator[Change]:
     newest = routes.describe()["version"]
     if after >= newest:
-        yield from changes_between(routes, after, None, wait_seconds, knows_vectors)
+        yield from _changes(routes, after, None, wait_seconds, knows_vectors)
     for start in range(after, newest, _VERSIONS_PER_REPLY):
-        yield from changes_between(routes, start, min(newest, start + _VERSIONS_PER_REPLY), 0, knows_vectors)
+        yield from _changes(routes, start, min(newest, start + _VERSIONS_PER_REPLY), 0, knows_vectors)
 
 
-def changes_between(
+def _changes(
     routes: TableRoutes, after: int, until: int | None, wait_seconds: int, knows_vectors: bool
 ) -> list[Change]:
     route = target("/changes", **{"from": after, "to": until, "wait": wait_seconds or None})
@@ -114,7 +110,7 @@ def changes_between(
             case {"commit": entry}:
                 found.append(Change(_commit(entry), [], []))
             case {"add": entry}:
-                found[-1].adds.append(file_of(entry))
+                found[-1].adds.append(_data_file(entry))
             case {"remove": entry}:
                 found[-1].removes.append(entry["path"])
     return found
@@ -125,7 +121,7 @@ def _has_end(body: bytes) -> bool:
     return is_json(last) and "end" in json.loads(last)
 
 
-def file_of(entry: dict[str, Any]) -> DataFile:
+def _data_file(entry: dict[str, Any]) -> DataFile:
     partition = dict(entry.get("partitionValues") or {})
     deleted = entry.get("deletionVector", {}).get("pathOrInlineDv")
     millis = entry.get("modificationTime", 0)

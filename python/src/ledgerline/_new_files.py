@@ -19,11 +19,9 @@ from ._conform import to_stored
 from ._folder import Folder, open_folder, store_errors
 from ._identity import identity
 from ._keys import MAX_FILE_KEYS, keys
-from ._log import file_of
 from ._schema import Column, columns_of, find
 from ._statistics import leaves_without_nan, statistics
 from .errors import ConflictError, ForbiddenError, OutcomeUnknownError, SchemaError
-from .records import DataFile
 
 _FILE_BYTES_IN_MEMORY = 256 << 20
 _PARALLEL_FILES = 8
@@ -57,9 +55,6 @@ class NewFiles:
 
     def actions(self) -> bytes:
         return "".join(json.dumps({"add": add}, ensure_ascii=False) + "\n" for add in self._adds).encode()
-
-    def entries(self) -> list[DataFile]:
-        return [file_of(add) for add in self._adds]
 
     def finds_all(self) -> bool:
         """Then the coordinator need not look. A failure is left to `require`."""

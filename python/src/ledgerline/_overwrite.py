@@ -32,21 +32,14 @@ def overwrite(
     table: dict[str, Any],
     rows: pa.Table,
     where: str | None,
-    stated_version: int | str | None,
     author: str | None,
     scan: Callable[..., Scan],
 ) -> Iterator[Preparer]:
-    if stated_version is None and table.get("properties", {}).get("isolation") == "serializable":
-        raise BadRequestError(
-            "The table is serializable, so an overwrite must state what its rows rest on. Give the version of the scan"
-            ' that they came from as read_version, or read_version="none" if they came from elsewhere.'
-        )
-    read_version = None if isinstance(stated_version, str) else stated_version
     require_partition_columns(rows, table)
     partitions = _Partitions.chosen_by(where, table)
     if partitions is None:
         assert where is not None
-        with _statement.overwrite(routes, table, rows, where, read_version, author) as prepare:
+        with _statement.overwrite(routes, table, rows, where, author) as prepare:
             yield prepare
         return
     laid_out = lay_out(rows, table)
@@ -59,8 +52,7 @@ def overwrite(
     files = NewFiles(laid_out, table, routes.now_millis())
 
     def swap() -> Prepared:
-        checked = {} if read_version is None else {"readVersion": read_version, "isolation": "serializable"}
-        opening = _log.json_of(where=where, tasks=1, operation="overwrite", author=author, **checked)
+        opening = json.dumps({"where": where, "tasks": 1, "operation": "overwrite", "author": author}).encode()
         merge = _send(routes, Request("POST", "/merges", opening, is_write=True, wait_seconds=_OPENING_SECONDS))
         try:
             planned = _log.plan(routes, where, merge["readVersion"], [], knows_vectors=True)

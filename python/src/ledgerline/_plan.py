@@ -3,9 +3,12 @@
 import time
 import weakref
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime
 from typing import Any, NamedTuple
+
+import pyarrow as pa
 
 from ._log import files_of, is_whole_plan, json_of, plan_request
 from ._routes import TableRoutes, target
@@ -32,14 +35,13 @@ _described: weakref.WeakKeyDictionary[TableRoutes, _Described] = weakref.WeakKey
 
 @dataclass
 class Plan:
-    """The files of a scan, of any number. It keeps a short plan, and fetches a long one a split at a time."""
+    """The files of a scan, of any number. It keeps the first part, and fetches the others one split at a time."""
 
     routes: TableRoutes
     where: str | None
     table: dict[str, Any]
     """Of its description, only `version` and what describes columns and folders are sure to be that version's."""
-    short_plan: bytes | None = None
-    """None until it has been asked for, and empty if the plan is long."""
+    first_part: bytes | None = None
 
     @staticmethod
     def of(
@@ -66,7 +68,7 @@ class Plan:
         if not (known and known.schema == schema and all(schema)):
             known = _Described(schema, table or routes.describe(planned), time.monotonic() + _DESCRIPTION_SECONDS)
             _described[routes] = known
-        return Plan(routes, where, known.table | {"version": planned}, _if_short(reply))
+        return Plan(routes, where, known.table | {"version": planned}, reply.body)
 
     def narrowed(self, where: str) -> "Plan":
         plan = Plan(self.routes, f"({self.where}) AND {where}" if self.where else where, self.table)
@@ -74,27 +76,25 @@ class Plan:
         return plan
 
     def __iter__(self) -> Iterator[DataFile]:
-        """By path, since a coordinator promises no order, and one query may read a scan several times."""
-        for part in self._parts():
-            yield from sorted(files_of(part), key=lambda file: file.path)
-
-    def _parts(self) -> Iterator[bytes]:
-        if body := self._start():
-            yield body
+        body = self._start()
+        if len(body) < _FIRST_PART_BYTES:
+            yield from files_of(body)
             return
+        first: list[DataFile] = []
+        with suppress(OSError, pa.ArrowInvalid):  # It ends inside a batch.
+            first.extend(files_of(body))
+        yield from first
+        seen = {file.path for file in first}
         selection = {"where": self.where, "version": self.table["version"]}
         splits = Request("POST", "/splits", json_of(**selection, filesPerSplit=_FILES_PER_SPLIT), is_whole=is_json)
         for split in self.routes.send(splits).json()["splits"]:
-            yield self.routes.send(plan_request(True, **selection, **split)).body
+            body = self.routes.send(plan_request(True, **selection, **split)).body
+            yield from (file for file in files_of(body) if file.path not in seen)
 
     def _start(self) -> bytes:
-        if self.short_plan is None:
-            self.short_plan = _if_short(_first_part(self.routes, self.where, {"version": self.table["version"]}))
-        return self.short_plan
-
-
-def _if_short(first_part: Reply) -> bytes:
-    return first_part.body if len(first_part.body) < _FIRST_PART_BYTES else b""
+        if self.first_part is None:
+            self.first_part = _first_part(self.routes, self.where, {"version": self.table["version"]}).body
+        return self.first_part
 
 
 def _first_part(routes: TableRoutes, where: str | None, at: dict[str, Any]) -> Reply:

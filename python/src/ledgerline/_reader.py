@@ -1,8 +1,9 @@
 """Turns a plan's files into matching rows: it opens files ahead, picks their row groups, and reads those in threads."""
 
 import functools
+from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 import pyarrow as pa
@@ -12,14 +13,16 @@ from ._checked_file import open_each
 from ._condition import Condition
 from ._data_file import OpenDataFile, Projection
 from ._folder import is_remote
-from ._read_ahead import ReadAhead
 from ._schema import Column
 from .records import DataFile
 
 _FIRST_OPEN_FILES = 40
+_MOST_BATCHES_AHEAD = 128
 _REMOTE_THREADS = 48
 _BATCH_BYTES = 8 << 20
-"""Of decoded rows."""
+"""Of decoded rows, as are the next two."""
+_FIRST_BYTES_AHEAD = 16 << 20
+_MOST_BYTES_AHEAD = 192 << 20
 _BATCH_FILES = 64
 _FEW_GROUPS = 2
 """For so few, a look-up fetches all columns at once, and saves a round trip."""
@@ -48,23 +51,32 @@ class Reader:
 
     def read(self, files: Iterable[DataFile], *, wants_all: bool) -> Iterator[pa.Table]:
         """Unless the caller wants all rows or looks some up, it reads further ahead only as more are taken."""
-        count = _REMOTE_THREADS if self._is_remote else pa.cpu_count()
-        threads = ThreadPoolExecutor(count, "ledgerline-read")
+        threads = ThreadPoolExecutor(_REMOTE_THREADS if self._is_remote else pa.cpu_count(), "ledgerline-read")
+        underway: deque[tuple[Future[pa.Table | None], int]] = deque()
         is_look_up = self._condition is not None and self._condition.is_look_up
-        ahead = ReadAhead(count, is_eager=wants_all or is_look_up, is_selective=is_look_up)
+        held_bytes, allowed_bytes = 0, _MOST_BYTES_AHEAD if wants_all or is_look_up else _FIRST_BYTES_AHEAD
+
+        def taken() -> list[pa.Table]:
+            nonlocal held_bytes, allowed_bytes
+            read, size = underway.popleft()
+            held_bytes, allowed_bytes = held_bytes - size, min(_MOST_BYTES_AHEAD, allowed_bytes + 2 * size)
+            return [] if (rows := read.result()) is None else [rows]
+
         try:
             opened = open_each(files, self._location, _FIRST_OPEN_FILES)
-            parts = (part for each in opened for part in self._parts_of(OpenDataFile(*each), ahead))
-            for batch in _batches(parts, ahead):
-                ahead.add(threads.submit(self._rows_of, batch), _bytes_of(batch))
-                while ahead.is_due():
-                    yield from ahead.take()
-            while ahead:
-                yield from ahead.take()
+            for batch in _batches(part for each in opened for part in self._parts_of(OpenDataFile(*each))):
+                underway.append((threads.submit(self._rows_of, batch), _bytes_of(batch)))
+                held_bytes += underway[-1][1]
+                while underway and (
+                    held_bytes >= allowed_bytes or len(underway) >= _MOST_BATCHES_AHEAD or underway[0][0].done()
+                ):
+                    yield from taken()
+            while underway:
+                yield from taken()
         finally:
             threads.shutdown(wait=False, cancel_futures=True)
 
-    def _parts_of(self, file: OpenDataFile, ahead: ReadAhead) -> list[_Part]:
+    def _parts_of(self, file: OpenDataFile) -> list[_Part]:
         groups: Sequence[int] = range(len(file.group_rows))
         if self._condition and (len(groups) > 1 or not file.held_bytes):
             groups = self._condition.may_match(
@@ -75,7 +87,7 @@ class Reader:
         for group in groups:
             size = file.decoded_bytes(group, self._tested) + file.decoded_bytes(group, self._others)
             size += file.held_bytes // len(groups)
-            if parts and ahead.scaled(parts[-1].likely_bytes + size) <= _BATCH_BYTES:
+            if parts and parts[-1].likely_bytes + size <= _BATCH_BYTES:
                 parts[-1] = _Part(file, [*parts[-1].groups, group], parts[-1].likely_bytes + size, likely_matches)
             elif file.group_rows[group]:
                 parts.append(_Part(file, [group], size, likely_matches))
@@ -151,7 +163,7 @@ def _bytes_of(parts: list[_Part]) -> int:
     return sum(part.likely_bytes for part in parts)
 
 
-def _batches(parts: Iterable[_Part], ahead: ReadAhead) -> Iterator[list[_Part]]:
+def _batches(parts: Iterable[_Part]) -> Iterator[list[_Part]]:
     """Files that are in memory already are read together, ever more of them. Any other part goes on at once."""
     batch: list[_Part] = []
     for count, part in enumerate(parts):
@@ -159,8 +171,7 @@ def _batches(parts: Iterable[_Part], ahead: ReadAhead) -> Iterator[list[_Part]]:
             yield batch
             batch = []
         batch.append(part)
-        is_full = len(batch) > min(count // 4, _BATCH_FILES) or ahead.scaled(_bytes_of(batch)) >= _BATCH_BYTES
-        if is_full or not part.file.held_bytes:
+        if not part.file.held_bytes or len(batch) > min(count // 4, _BATCH_FILES) or _bytes_of(batch) >= _BATCH_BYTES:
             yield batch
             batch = []
     if batch:

@@ -8,7 +8,6 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from typing import Any
 
 from ._folder import store_errors
@@ -114,7 +113,7 @@ class Job:
 
 
 class SideBySide:
-    """Jobs that one thread has started, and waits for."""
+    """Jobs that one thread has started, and takes back as they end."""
 
     def __init__(self) -> None:
         self._underway: set[Job] = set()
@@ -124,17 +123,20 @@ class SideBySide:
         self._underway.add(job)
         self._send(job)
 
-    def result_of(self, awaited: Job) -> Any:
-        while awaited in self._underway:
+    def take(self) -> Job:
+        while True:
             now = time.monotonic()
             for job in self._underway:
                 if job.late_at <= now and _pace.allows_copy():
                     self._send(job)
             # A job's next step may fall due while this waits.
             due = min((job.late_at for job in self._underway if job.late_at > now), default=math.inf)
-            with suppress(queue.Empty):
-                self._underway.remove(self._ended.get(timeout=min(due - now, _LEAST_PATIENCE_SECONDS)))
-        return awaited.result()
+            try:
+                job = self._ended.get(timeout=min(due - now, _LEAST_PATIENCE_SECONDS))
+            except queue.Empty:
+                continue
+            self._underway.remove(job)
+            return job
 
     def _send(self, job: Job) -> None:
         if sent := job.send():
@@ -155,4 +157,6 @@ def results_of(jobs: Sequence[Job]) -> list[Any]:
     running = SideBySide()
     for job in jobs:
         running.start(job)
-    return [running.result_of(job) for job in jobs]
+    for _ in jobs:
+        running.take().result()
+    return [job.result() for job in jobs]

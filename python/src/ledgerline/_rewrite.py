@@ -12,8 +12,6 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from typing import Any
 
-from ._epochs import UsedEpoch
-from ._fingerprint import fingerprint
 from ._routes import TableRoutes, target
 from ._transport import Request, is_json
 from .errors import BusyError, ConflictError, LedgerlineError, NotFoundError, OutcomeUnknownError
@@ -42,27 +40,10 @@ type Change = Callable[[dict[str, Any]], AbstractContextManager[Preparer]]
 """Given the table's description, stores what all attempts need."""
 
 
-@dataclass(frozen=True)
-class Batch:
-    """A change with an epoch."""
-
-    app: str
-    epoch: int
-    operation: str
-    fingerprint: str
-
-    @staticmethod
-    def of(app: str | None, epoch: int | None, operation: str, terms: object, rows: Any = None) -> "Batch | None":
-        if app is None or epoch is None:
-            return None
-        return Batch(app, epoch, operation, fingerprint([operation, terms], rows))
-
-
-def rewrite(routes: TableRoutes, change: Change, batch: Batch | None, *, starts_again: bool = True) -> Changed:
-    """A change that rests on a stated version cannot start again after a conflict."""
+def rewrite(routes: TableRoutes, change: Change, app: str | None, epoch: int | None) -> Changed:
     table = routes.describe()
     stored_after = routes.position()
-    if skipped := _skipped(routes, table, batch):
+    if skipped := _skipped(routes, table, app, epoch):
         return skipped
     with change(table) as prepare:
         attempt = 0
@@ -71,32 +52,33 @@ def rewrite(routes: TableRoutes, change: Change, batch: Batch | None, *, starts_
             started = time.monotonic()
             prepared = prepare()
             try:
-                return _commit(routes, prepared, stored_after, batch)
+                return _commit(routes, prepared, stored_after, app, epoch)
             except (ConflictError, NotFoundError) as lost:
                 # A merge is not found if this process was paused for so long that it was abandoned.
-                if skipped := _skipped(routes, routes.describe(), batch):
-                    return skipped
-                if isinstance(lost, ConflictError) and not starts_again:
-                    raise
                 if attempt == _ATTEMPTS:
                     raise ConflictError(f"The change lost {_ATTEMPTS} races. Nothing was written. {lost}") from lost
             # In proportion to the work, so that rivals come out one after another whatever their size.
             time.sleep(random.uniform(0, min(attempt * (time.monotonic() - started), _LONGEST_PAUSE_SECONDS)))
+            if skipped := _skipped(routes, routes.describe(), app, epoch):
+                return skipped
 
 
-def _skipped(routes: TableRoutes, table: dict[str, Any], batch: Batch | None) -> Changed | None:
-    if batch is None or batch.epoch > table["epochs"].get(batch.app, -1):
+def _skipped(routes: TableRoutes, table: dict[str, Any], app: str | None, epoch: int | None) -> Changed | None:
+    """Only the coordinator knows whose epoch it is. A commit that asks for a past version is skipped or refused."""
+    if epoch is None or epoch > table["epochs"].get(app, -1):
         return None
-    used = UsedEpoch(routes, table, batch.app, batch.epoch)
-    return Changed(used.skip_change(batch.operation, batch.fingerprint), skipped=True)
+    route = target("/commits", app=app, epoch=epoch, version=table["version"])
+    return Changed(routes.send(Request("POST", route, b"", is_whole=is_json)).json()["version"], skipped=True)
 
 
-def _commit(routes: TableRoutes, prepared: Prepared, stored_after: str | None, batch: Batch | None) -> Changed:
-    if batch is None and not (prepared.inserted or prepared.updated or prepared.deleted):
+def _commit(
+    routes: TableRoutes, prepared: Prepared, stored_after: str | None, app: str | None, epoch: int | None
+) -> Changed:
+    if epoch is None and not (prepared.inserted or prepared.updated or prepared.deleted):
         abandon(routes, prepared.merge)
         return Changed(prepared.read_version)
-    numbered = {"app": batch.app, "epoch": batch.epoch, "fingerprint": batch.fingerprint} if batch else {}
-    route = target(f"/merges/{prepared.merge}/commit", storedAfter=stored_after, byRow=prepared.by_row, **numbered)
+    options = {"storedAfter": stored_after, "byRow": prepared.by_row, "app": app, "epoch": epoch}
+    route = target(f"/merges/{prepared.merge}/commit", **options)
     request = Request("POST", route, b"", KNOWS_VECTORS, is_write=True, is_whole=is_json, conflict_lasts=True)
     try:
         result = routes.send(request).json()

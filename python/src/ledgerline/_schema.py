@@ -41,8 +41,6 @@ class Column:
     id: int = 0
     unstored_names: set[str] = field(default_factory=set)
     """In lower case, the names that it shows or has shown, and under which the table's files never held anything."""
-    came_with_mapping: bool = False
-    """If so, an imported file may hold a dropped field under any name."""
 
     def arrow_type(self, *, stored: bool = False) -> pa.DataType:
         fields = [child.arrow_field(stored=stored) for child in self.children]
@@ -73,41 +71,23 @@ def columns_of(definition: dict[str, Any]) -> list[Column]:
     for column, number in zip(_depth_first(columns), ids, strict=True):
         column.id = number
     history = (definition.get("fieldIds") or {}).get("history")
-    # Without a root, nothing tells the files of an earlier owner from later ones.
-    if history and (definition.get("root") or not history["cameWithMapping"]):
+    if history and not history["cameWithMapping"]:
+        stored = {each["physicalName"].lower() for each in history["dropped"] if each["parentId"] == 0}
+        stored |= {column.physical_name.lower() for column in columns}
         keys = iter(definition["fieldIds"]["statisticsKeys"])
-        former: dict[int, set[str]] = {}
-        for path in _leaf_paths(columns):
-            owners = (next(keys), _SEVERAL)
-            for dotted in (name for name, key in history["formerNames"].items() if key in owners):
-                for column, name in zip(path[::-1], dotted.rsplit(".", len(path) - 1)[::-1], strict=False):
-                    former.setdefault(column.id, set()).add(name)
-        _note_unstored_names(columns, 0, history, former)
+        for column in columns:
+            shown = {column.name.lower()}
+            for depth in _leaf_depths(column):
+                owners = (next(keys), _SEVERAL)
+                shown |= {name.rsplit(".", depth)[0] for name, key in history["formerNames"].items() if key in owners}
+            column.unstored_names = shown - stored
     return columns
 
 
-def _leaf_paths(columns: Sequence[Column]) -> Iterator[list[Column]]:
-    for column in columns:
-        yield from ([column, *path] for path in (_leaf_paths(column.children) if column.kind == "struct" else [[]]))
-
-
-def _note_unstored_names(
-    columns: Sequence[Column], parent_id: int, history: dict[str, Any], former: dict[int, set[str]]
-) -> None:
-    """As the Java class ChangedColumns does."""
-    stored = {each["physicalName"].lower() for each in history["dropped"] if each["parentId"] == parent_id}
-    stored |= {column.physical_name.lower() for column in columns}
-    for column in columns:
-        shown = {column.name.lower(), *former.get(column.id, ())}
-        if len(shown) > 1 or not history["cameWithMapping"]:
-            column.unstored_names, column.came_with_mapping = shown - stored, history["cameWithMapping"]
-        if column.kind == "struct":
-            _note_unstored_names(column.children, column.id, history, former)
-
-
-def revision_of(definition: dict[str, Any]) -> int:
-    """It grows with every change of the columns but an added one."""
-    return int(((definition.get("fieldIds") or {}).get("history") or {}).get("revision", 0))
+def _leaf_depths(column: Column) -> list[int]:
+    if column.kind != "struct":
+        return [0]
+    return [depth + 1 for child in column.children for depth in _leaf_depths(child)]
 
 
 def arrow_schema(columns: Sequence[Column], *, stored: bool = False) -> pa.Schema:

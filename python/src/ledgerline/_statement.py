@@ -3,31 +3,28 @@
 import contextlib
 import dataclasses
 import json
-import re
 import uuid
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from ._conform import decoded, to_stored
+from ._conform import to_stored
 from ._folder import Folder, open_folder, store_errors
 from ._new_files import write_note
 from ._rewrite import Prepared, Preparer
 from ._routes import TableRoutes
-from ._schema import Column, columns_of, find, revision_of
+from ._schema import Column, columns_of, find
 from ._transport import Reply, Request, is_json
 from .errors import BY_CODE, BadRequestError, ConflictError, InternalError, NoWorkerError, SchemaError
 
 _STAGINGS = 5
-_WORD = re.compile(r"""'(?:[^']|'')*'|--.*|/\*(?s:.*?)\*/|"((?:[^"]|"")*)"|([\w$\x80-\U0010ffff]+)""")
-"""In SQL: a text, a comment, a quoted name or a bare one."""
 
 
 @contextlib.contextmanager
-def delete(routes: TableRoutes, table: dict[str, Any], where: str, author: str | None) -> Iterator[Preparer]:
-    yield lambda: _prepare(routes, table, operation="delete", where=where, author=author)
+def delete(routes: TableRoutes, where: str, author: str | None) -> Iterator[Preparer]:
+    yield lambda: _prepare(routes, operation="delete", where=where, author=author)
 
 
 @contextlib.contextmanager
@@ -38,74 +35,37 @@ def update(
     assignments = [
         {"path": [name] if name.lower() in whole else name.split("."), "value": value} for name, value in values.items()
     ]
-    yield lambda: _prepare(routes, table, operation="update", set=assignments, where=where, author=author)
+    yield lambda: _prepare(routes, operation="update", set=assignments, where=where, author=author)
 
 
 @contextlib.contextmanager
 def overwrite(
-    routes: TableRoutes, table: dict[str, Any], rows: pa.Table, where: str, read_version: int | None, author: str | None
+    routes: TableRoutes, table: dict[str, Any], rows: pa.Table, where: str, author: str | None
 ) -> Iterator[Preparer]:
     columns = [_as_shown(column) for column in columns_of(table)]
-    change = {"operation": "overwrite", "where": where, "readVersion": read_version, "author": author}
-    with _staged(routes, table, to_stored(rows, columns), **change) as prepare:
+    with _staged(routes, table, to_stored(rows, columns), operation="overwrite", where=where, author=author) as prepare:
         yield prepare
 
 
 @contextlib.contextmanager
 def merge(
-    routes: TableRoutes,
-    table: dict[str, Any],
-    rows: pa.Table,
-    uneven: Mapping[str, str],
-    clauses: dict[str, Any],
-    author: str | None,
+    routes: TableRoutes, table: dict[str, Any], rows: pa.Table, clauses: dict[str, Any], author: str | None
 ) -> Iterator[Preparer]:
-    """`uneven` is what `uneven_dicts` has found."""
     columns = columns_of(table)
     given = {name.lower() for name in rows.column_names}
     for key in clauses["on"]:
         if find(columns, key).name.lower() not in given:
             raise SchemaError(f"The rows lack the key column '{key}'.")
+    # A column that only the rows have is for the clauses. One that they cannot mean is refused as in an append.
+    words = " ".join([*clauses["newestBy"], *(sql for sql in clauses.values() if isinstance(sql, str))]).lower()
     known = {column.name.lower() for column in columns}
-    for name, path in uneven.items():
-        if name.lower() in known:
-            raise SchemaError(
-                f"Some rows give '{path}' and others leave it out, which Arrow would take for a null. Give it in every"
-                " row, merge rows with the same fields together, or use 'ledgerline merge' with JSON Lines."
-            )
-    # A column that only the rows have is for the clauses. One that they do not name is refused as in an append.
-    named = _names_in(sql for sql in clauses.values() if isinstance(sql, str)) | {*map(str.lower, clauses["newestBy"])}
-    own = [name for name in rows.column_names if name.lower() in named - known]
+    own = [name for name in rows.column_names if name.lower() not in known and name.lower().replace('"', '""') in words]
     shared = rows.drop_columns(own)
     source_rows = to_stored(shared, _given_among(columns, shared.schema))
     for name in own:
-        plain = [decoded(chunk) for chunk in rows[name].chunks or [rows[name].combine_chunks()]]
-        source_rows = source_rows.append_column(name, pa.chunked_array(plain))
-    order: list[str] = []
-    for name in clauses["newestBy"]:
-        if (places := _places_in_order(rows, name)) is not None:
-            order.append(f"ledgerline order {len(order)}")
-            source_rows = source_rows.append_column(order[-1], places)
-        order.append(name)
-    change = clauses | {"operation": "merge", "newestBy": order, "author": author}
-    with _staged(routes, table, source_rows, **change) as prepare:
+        source_rows = source_rows.append_column(name, rows[name])
+    with _staged(routes, table, source_rows, operation="merge", author=author, **clauses) as prepare:
         yield prepare
-
-
-def _names_in(conditions: Iterable[str]) -> set[str]:
-    words = (word for sql in conditions for word in _WORD.finditer(sql))
-    return {(word[2] or word[1].replace('""', '"')).lower() for word in words if word[1] or word[2]}
-
-
-def _places_in_order(rows: pa.Table, name: str) -> pa.ChunkedArray | None:
-    """Of an ordered category, whose order Parquet does not keep. None for any other column."""
-    column = next((rows[each] for each in rows.column_names if each.lower() == name.lower()), None)
-    if column is None or not (pa.types.is_dictionary(column.type) and column.type.ordered):
-        return None
-    chunks = [chunk for chunk in column.chunks if len(chunk)]
-    if any(not chunk.dictionary.equals(chunks[0].dictionary) for chunk in chunks):
-        raise SchemaError(f"The parts of '{name}' have different ordered categories. Give them all the same.")
-    return pa.chunked_array([chunk.indices.cast(pa.int64()) for chunk in chunks], pa.int64())
 
 
 def _as_shown(column: Column) -> Column:
@@ -141,7 +101,7 @@ def _staged(routes: TableRoutes, table: dict[str, Any], rows: pa.Table, **change
             nonlocal source
             for _ in range(_STAGINGS):
                 try:
-                    return _prepare(routes, table, source=source, **change)
+                    return _prepare(routes, source=source, **change)
                 except BadRequestError:
                     with store_errors(table["location"]):
                         if folder.exists(source):
@@ -168,9 +128,8 @@ def _stored(routes: TableRoutes, table: dict[str, Any], folder: Folder, content:
             folder.delete(note)
 
 
-def _prepare(routes: TableRoutes, table: dict[str, Any], **change: object) -> Prepared:
-    """The statement means the columns of that description."""
-    body = json.dumps(change | {"schemaRevision": revision_of(table)}, ensure_ascii=False).encode()
+def _prepare(routes: TableRoutes, **change: object) -> Prepared:
+    body = json.dumps(change, ensure_ascii=False).encode()
     outcome = routes.send(Request("POST", "/statements", body, is_whole=is_json, is_declined=_lacks_workers)).json()
     if "code" in outcome:
         kind = NoWorkerError if outcome.get("lacksWorkers") else BY_CODE.get(outcome["code"], InternalError)

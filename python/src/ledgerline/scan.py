@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 
 
 class Scan:
-    """Comes from `Table.scan`. Every way to read it gives the same rows in the same order. It can be pickled."""
+    """Comes from `Table.scan`. Every way to read it gives the same rows, in no promised order. It can be pickled."""
 
     def __init__(self, plan: Plan, columns: Sequence[str] | None) -> None:
         known = columns_of(plan.table)

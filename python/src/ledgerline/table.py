@@ -3,16 +3,15 @@
 import json
 from collections.abc import Iterator, Mapping, Sequence
 from datetime import datetime
-from typing import Literal
 
 import pyarrow as pa
 
 from . import _append, _arguments, _log, _overwrite, _statement
 from ._changed_rows import ChangedRows
 from ._comments import comments_in
-from ._input import as_arrow, uneven_dicts
+from ._input import as_arrow
 from ._plan import Plan
-from ._rewrite import Batch, rewrite
+from ._rewrite import rewrite
 from ._routes import TableRoutes
 from ._schema import arrow_schema, columns_of
 from ._transport import Request, is_json
@@ -59,8 +58,8 @@ class Table:
     ) -> Appended:
         """Commits an Arrow table, or a DataFrame of pandas or Polars, exactly once. Returns the version.
 
-        With `app` and `epoch`, nothing changes if that app has committed this epoch or a later one. A repeat is
-        `skipped`, with the table's newest version, as when there are no rows. Other rows raise ConflictError.
+        With `app` and `epoch`, nothing changes if that app has committed this epoch or a later one, and the result is
+        `skipped`. The version is then the table's newest, as it is when there are no rows.
         """
         _arguments.require_writer(app, epoch, author)
         return _append.append(self._routes, as_arrow(rows), {"app": app, "epoch": epoch, "author": author})
@@ -70,7 +69,6 @@ class Table:
         rows: object,
         where: str | None = None,
         *,
-        read_version: int | Literal["none"] | None = None,
         app: str | None = None,
         epoch: int | None = None,
         author: str | None = None,
@@ -78,18 +76,14 @@ class Table:
         """Replaces the rows that meet `where`, or all. Each new row must meet it.
 
         It needs a worker unless `where` only compares partition columns with literals.
-
-        If the rows came from this table, give their scan's `version` as `read_version`. Any later write that may meet
-        `where` then raises ConflictError. A serializable table demands it, or "none" for rows from elsewhere.
         """
         _arguments.require_writer(app, epoch, author)
         new, where = as_arrow(rows), _arguments.optional_sql("where", where)
-        stated = read_version if read_version == "none" else _arguments.optional_count("read_version", read_version)
         return rewrite(
             self._routes,
-            lambda table: _overwrite.overwrite(self._routes, table, new, where, stated, author, self.scan),
-            Batch.of(app, epoch, "overwrite", where, new),
-            starts_again=stated in (None, "none"),
+            lambda table: _overwrite.overwrite(self._routes, table, new, where, author, self.scan),
+            app,
+            epoch,
         )
 
     def merge(
@@ -119,11 +113,9 @@ class Table:
         }
         if not clauses["on"]:
             raise BadRequestError("Name at least one key column in 'on'.")
-        new, uneven = as_arrow(rows), uneven_dicts(rows)
+        new = as_arrow(rows)
         return rewrite(
-            self._routes,
-            lambda table: _statement.merge(self._routes, table, new, uneven, clauses, author),
-            Batch.of(app, epoch, "merge", clauses, new),
+            self._routes, lambda table: _statement.merge(self._routes, table, new, clauses, author), app, epoch
         )
 
     def update(
@@ -139,9 +131,7 @@ class Table:
         _arguments.require_writer(app, epoch, author)
         values, where = _arguments.assignments(values), _arguments.sql("where", where)
         return rewrite(
-            self._routes,
-            lambda table: _statement.update(self._routes, table, values, where, author),
-            Batch.of(app, epoch, "update", [values, where]),
+            self._routes, lambda table: _statement.update(self._routes, table, values, where, author), app, epoch
         )
 
     def delete(
@@ -150,11 +140,7 @@ class Table:
         """Deletes the rows for which a condition in DuckDB's SQL is true. It needs a worker."""
         _arguments.require_writer(app, epoch, author)
         where = _arguments.sql("where", where)
-        return rewrite(
-            self._routes,
-            lambda table: _statement.delete(self._routes, table, where, author),
-            Batch.of(app, epoch, "delete", where),
-        )
+        return rewrite(self._routes, lambda _: _statement.delete(self._routes, where, author), app, epoch)
 
     def scan(
         self,

@@ -4,7 +4,6 @@ import sys
 from pathlib import Path
 
 import duckdb
-import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -24,15 +23,3 @@ for name, column in {
     (folder / name).mkdir()
     pq.write_table(pa.table({"id": [1], "x": column}), folder / name / "a.parquet")
 pq.write_table(pa.table({"id": [2], "x": [7]}), folder / "nulls" / "b.parquet")
-
-for path, name, ids, is_kept in [
-    ("range/a", "parcel", [100, 101, 102], False),
-    ("indexes/uneven", "parcel", [7, 9, 20], False),
-    ("indexes/kept", "parcel", [100, 101, 102], True),
-    ("indexes/unnamed", None, [100, 101, 102], False),
-]:
-    frame = pd.DataFrame({"kg": [1, 2, 3]}, pd.Index(ids) if ids[0] == 7 else pd.RangeIndex(100, 103)).rename_axis(name)
-    if is_kept:
-        frame["parcel"] = ids
-    (folder / path).parent.mkdir(exist_ok=True)
-    frame.to_parquet(folder / f"{path}.parquet")

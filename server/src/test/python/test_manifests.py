@@ -2,7 +2,6 @@
 
 import base64
 import contextlib
-import itertools
 import json
 import struct
 import unittest
@@ -23,7 +22,7 @@ from pyiceberg.catalog import load_catalog
 from pyiceberg.exceptions import BadRequestError
 from pyiceberg.table import Table
 from pyroaring import BitMap
-from test_pyiceberg import COORDINATOR, PARTITIONS, Fixture, call, known_bug, text_of
+from test_pyiceberg import COORDINATOR, PARTITIONS, Fixture, call, text_of
 
 Z85 = bytes.maketrans(
     b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz!#$%&()*+-;<=>?@^_`{|}~",
@@ -43,12 +42,11 @@ def where(test: str, *arguments: object) -> Any:
 
 
 class Listed(Fixture):
-    def catalog(self, engine: str = "") -> Any:
-        header = {"header.Ledgerline-Engine": engine} if engine else {}
-        return load_catalog("ledger", uri=COORDINATOR + "/iceberg", warehouse="manifests", **header)
+    def catalog(self) -> Any:
+        return load_catalog("ledger", uri=COORDINATOR + "/iceberg", warehouse="manifests")
 
-    def load(self, at: str = "", engine: str = "") -> Table:
-        table: Table = self.catalog(engine).load_table(("default", self.name + at))
+    def load(self, at: str = "") -> Table:
+        table: Table = self.catalog().load_table(("default", self.name + at))
         return table
 
     def write(self, rows: pa.Table, stats: dict[str, Any], name: str = "", **partition: object) -> dict[str, Any]:
@@ -84,7 +82,7 @@ class Listed(Fixture):
         }
 
     def frame(self, at: str = "") -> pl.LazyFrame:
-        return pl.scan_iceberg(self.load(at, "polars"), reader_override="native")
+        return pl.scan_iceberg(self.load(at), reader_override="native")
 
     def objects(self) -> set[Path]:
         return {path for path in self.folder.rglob("*") if path.is_file()}
@@ -211,80 +209,6 @@ class ManifestsTest(unittest.TestCase):
             scan = loaded.scan(where("EqualTo", "fee", fee))
             self.assertEqual((len(list(scan.plan_files())), scan.to_arrow()["id"].to_pylist()), (1, [i]))
 
-    def test_negative_decimals_hide_no_row_from_polars(self) -> None:
-        for digits in (4, 12, 18, 19, 38):
-            table = Listed({"id": "long", "fee": f"decimal({digits},2)"}, [])
-            fees = [Decimal(text) for text in ("-" + "9" * (digits - 2) + ".99", "-12.50", "-0.01", "3.00", "40.00")]
-            kind = pl.Decimal(digits, 2)
-            for i in range(len(fees) - 1):
-                rows = with_ids({"id": [i, i + 1], "fee": pa.array(fees[i : i + 2], pa.decimal128(digits, 2))})
-                table.write(rows, {"minValues": {"fee": fees[i]}, "maxValues": {"fee": fees[i + 1]}})
-            for engine in ("", "polars"):
-                loaded = table.load(engine=engine)
-                for i, fee in enumerate(fees):
-                    with self.subTest(f"{fee} of {digits} digits, {engine}"):
-                        frame = pl.scan_iceberg(loaded, reader_override="native")
-                        found = frame.filter(pl.col("fee") <= pl.lit(fee, kind)).collect()["id"]
-                        self.assertEqual(set(found), set(range(i + 1)))
-            self.assertEqual(len(list(table.load().scan(where("GreaterThan", "fee", fees[3])).plan_files())), 1)
-
-    def test_a_count_beside_a_null_partition_is_that_of_the_rows(self) -> None:
-        table = Listed({"id": "long", "part": "string"}, ["part"])
-        call("PATCH", table.name, {"properties": {"deletionVectors": "true"}})
-        for i, value in enumerate(["a", "b", None]):
-            table.write(with_ids({"id": [i], "part": pa.array([value], pa.string())}), {}, part=value)
-        self.assertEqual(table.load().scan("part != 'a'").count(), 1)
-        self.assertEqual(table.load().scan("part IS NULL").count(), 1)
-
-        table.delete_rows(table.write(with_ids({"id": [3, 4], "part": pa.nulls(2, pa.string())}), {}, part=None), [0])
-        self.assertCountEqual(table.load().scan("part IS NULL").to_arrow()["id"].to_pylist(), [2, 4])
-        self.assertCountEqual(table.frame().filter(pl.col("part").is_null()).collect()["id"], [2, 4])
-
-    def test_polars_finds_a_partition_of_nan(self) -> None:
-        table = Listed({"id": "long", "kg": "float"}, ["kg"])
-        for i, value in enumerate([1.0, float("nan"), 7.0, None]):
-            table.write(with_ids({"id": [i], "kg": pa.array([value], pa.float32())}), {}, kg=value)
-        self.assertCountEqual(table.frame().filter(pl.col("kg") > 5).collect()["id"], [1, 2])
-
-    def test_files_from_before_a_change_of_columns_are_kept_from_pyicebergs_filters(self) -> None:
-        cases: dict[str, tuple[dict[str, Any], Any]] = {
-            "lacks-k-": ({"addColumns": [{"name": "k", "type": "long"}]}, pl.col("k").is_null()),
-            "has-w-in-32-bits": ({"changeColumns": {"widen": {"w": "double"}}}, pl.col("w") > 0.1),
-        }
-        for (reason, (change, condition)), conforms in itertools.product(cases.items(), (False, True)):
-            with self.subTest(f"{reason}, {conforms}"):
-                table = Listed({"id": "long", "w": "float"}, [])
-                stats = {"conforms": conforms, "nullCount": {"id": 0, "w": 0}}
-                table.write(with_ids({"id": [1], "w": pa.array([0.1], pa.float32())}), stats)
-                self.assertEqual(table.load().scan().to_arrow()["id"].to_pylist(), [1])
-                call("PATCH", table.name, change)
-
-                with self.assertRaisesRegex(FileNotFoundError, reason + ".*without-warehouse.*Ledgerline-Engine"):
-                    table.load().scan().to_arrow()
-                self.assertEqual(table.frame().filter(condition).collect()["id"].to_list(), [1])
-
-    def test_polars_never_filters_a_field_by_another_that_had_its_name(self) -> None:
-        box = {"type": "struct", "fields": [{"name": name, "type": "long"} for name in "ab"]}
-        table = Listed({"id": "long", "box": box}, [])
-        rows = pa.Table.from_pylist([{"id": 1, "box": {"a": 1, "b": None}}], table.load().schema().as_arrow())
-        table.write(rows, {})
-        call("PATCH", table.name, {"changeColumns": {"rename": {"box.a": "b", "box.b": "a"}}})
-
-        with self.assertRaisesRegex(BadRequestError, "has a name that another had"):
-            table.frame().filter(pl.col("box").struct.field("a").is_null()).collect()
-
-    def test_an_engine_cannot_claim_to_be_another(self) -> None:
-        for engine in ("spark", "duckdb"):
-            with self.assertRaisesRegex(BadRequestError, "can only be spark, trino or polars"):
-                Listed({"id": "long"}, []).load(engine=engine)
-
-    @known_bug("pyiceberg-filters-through-manifests", AssertionError, "the rows with a zero")
-    def test_a_list_finds_both_zeros(self) -> None:
-        table = Listed({"id": "long", "kg": "double"}, [])
-        table.write(with_ids({"id": [1, 2], "kg": [-0.0, 7.0]}), {})
-        found = table.load().scan(where("In", "kg", [0.0, 7.0])).to_arrow()["id"].to_pylist()
-        self.assertEqual(found, [1, 2], "the rows with a zero")
-
     def test_nan_and_contradictory_statistics_hide_no_row(self) -> None:
         table = Listed({"id": "long", "kg": "double"}, [])
         table.write(with_ids({"id": [1], "kg": [float("nan")]}), {"minValues": {"kg": 1}, "maxValues": {"kg": "NaN"}})
@@ -364,10 +288,9 @@ class ManifestsTest(unittest.TestCase):
         call("PATCH", table.name, {"changeColumns": {"rename": {"a": "b", "b": "a"}}})
         call("PATCH", table.name, {"addColumns": [{"name": "note", "type": "string"}]})
 
-        self.assertEqual(table.readers()["Polars"](), [{"id": 1, "b": 10, "a": 20, "note": None}])
-        self.assertRaisesRegex(FileNotFoundError, "refused-since-it-lacks-note", table.readers()["PyIceberg"])
+        self.assert_rows(table, [{"id": 1, "b": 10, "a": 20, "note": None}])
         self.assert_rows(table, [{"id": 1, "a": 10, "b": 20, "note": "old"}], "@1")
-        self.assertEqual(table.frame().filter(pl.col("b") == 10, pl.col("note").is_null()).collect().height, 1)
+        self.assertEqual(table.load().scan("b = 10 AND note IS NULL").count(), 1)
         self.assertEqual(list(table.load().scan("b = 20").plan_files()), [])
 
     def test_nothing_is_written_or_deleted(self) -> None:

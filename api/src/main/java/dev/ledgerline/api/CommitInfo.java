@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param guarded whether it rests on a read of the table, as merges and restores do
  * @param effect null if it is not known, as for the commits of releases before 0.4.0
  * @param loggedTime the date in the log, if a fast clock gave that and {@code time} corrects it
- * @param fingerprint what the writer said of the batch that it numbered, if anything
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 @JsonIgnoreProperties(ignoreUnknown = true)
@@ -39,8 +38,7 @@ public record CommitInfo(
         CommitKind kind,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean guarded,
         @Nullable CommitEffect effect,
-        @Nullable Instant loggedTime,
-        @Nullable String fingerprint) {
+        @Nullable Instant loggedTime) {
 
     /** Releases before 0.4.0 kept only the label. */
     public CommitInfo {
@@ -79,8 +77,7 @@ public record CommitInfo(
                 kind,
                 guarded,
                 effect,
-                other.equals(timeAsLogged()) ? null : timeAsLogged(),
-                fingerprint);
+                other.equals(timeAsLogged()) ? null : timeAsLogged());
     }
 
     /** Whether it may have taken rows out of any file: by removing that, by a deletion vector, or by putting another in its place. */

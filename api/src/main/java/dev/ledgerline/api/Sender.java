@@ -14,9 +14,6 @@ public record Sender(@Nullable String token, boolean onlyAppends, boolean knowsV
     /** With the value {@code true}, a writer says that it {@link #sawFiles}. */
     public static final String FILES_SEEN_HEADER = "Ledgerline-Files-Seen";
 
-    /** With the value {@code true}, a worker says that it passes replies on to writers whose tokens may be weaker. */
-    public static final String RELAY_HEADER = "Ledgerline-Relay";
-
     /** Stands for the name of a token that has none. All such tokens count as one writer. */
     public static final String UNNAMED = "";
 

@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * @param sequencer the coordinator that orders the table's commits
  * @param epochs the last epoch that each streaming application committed
  * @param loggedTime as in {@link CommitInfo}
- * @param defersChecksums whether release 0.4.0 can still write the table, and could not after an entry with a checksum. A
- *     writer then states one only if its user asks
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 @JsonIgnoreProperties(ignoreUnknown = true)
@@ -54,8 +52,7 @@ public record TableInfo(
         String sequencer,
         int runs,
         Map<String, Long> epochs,
-        @Nullable Instant loggedTime,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean defersChecksums) {
+        @Nullable Instant loggedTime) {
 
     /** A create whose idempotency key begins with this makes a table whose id does too. */
     public static final String AWAITS_ROWS = "awaits-rows-";
@@ -80,8 +77,7 @@ public record TableInfo(
             String sequencer,
             int runs,
             Map<String, Long> epochs,
-            @Nullable Instant loggedTime,
-            boolean defersChecksums) {
+            @Nullable Instant loggedTime) {
         this(
                 version,
                 time,
@@ -105,8 +101,7 @@ public record TableInfo(
                 sequencer,
                 runs,
                 epochs,
-                loggedTime,
-                defersChecksums);
+                loggedTime);
     }
 
     /** The version's date in the log, which never changes. */

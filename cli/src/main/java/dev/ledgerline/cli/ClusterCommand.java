@@ -52,9 +52,6 @@ final class ClusterCommand implements Callable<Integer> {
     @Mixin
     private ProofOption proof = new ProofOption();
 
-    @Mixin
-    private RequireFilesOption requireFiles = new RequireFilesOption();
-
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (coordinators < 1 || workers < 0) {
@@ -74,8 +71,7 @@ final class ClusterCommand implements Callable<Integer> {
                     "--memory",
                     memory,
                     "--proof",
-                    proof.value().name(),
-                    "--require-files=" + requireFiles.value()));
+                    proof.value().name()));
         }
         List<String> urls = new ArrayList<>();
         for (Process coordinator : started) {

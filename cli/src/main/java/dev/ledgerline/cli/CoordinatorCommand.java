@@ -29,9 +29,6 @@ final class CoordinatorCommand implements Callable<Integer> {
     @Mixin
     private ProofOption proof = new ProofOption();
 
-    @Mixin
-    private RequireFilesOption requireFiles = new RequireFilesOption();
-
     @Option(
             names = "--listen",
             paramLabel = "HOST:PORT",
@@ -50,7 +47,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             names = "--token-file",
             paramLabel = "FILE",
             defaultValue = "${env:LEDGERLINE_TOKEN_FILE}",
-            description = "Lines of 'read|append|write|admin TOKEN'; needed off loopback (LEDGERLINE_TOKEN_FILE).")
+            description = "Lines of 'read|write|admin TOKEN'; needed off loopback (LEDGERLINE_TOKEN_FILE).")
     private @Nullable Path tokenFile;
 
     @Option(
@@ -97,8 +94,7 @@ final class CoordinatorCommand implements Callable<Integer> {
                 .withTokenFile(tokenFile)
                 .withTls(tls())
                 .withPlainHttp(plainHttp)
-                .withProof(proof.value())
-                .withRequiresFiles(requireFiles.value());
+                .withProof(proof.value());
     }
 
     private CoordinatorConfig.@Nullable Tls tls() {

@@ -69,16 +69,13 @@ final class CreateCommand implements Callable<Integer> {
     private CommentOptions comments = new CommentOptions();
 
     @Mixin
-    private RequireFilesOption requireFiles = new RequireFilesOption();
-
-    @Mixin
     private OutputOption output = new OutputOption();
 
     @Override
     public Integer call() throws IOException {
         TableDefinition definition = Comments.changing(definition(), comments.ofColumns());
         try (LedgerlineClient client = coordinators.connect()) {
-            client.create(name, requireFiles.isChosen() ? definition.requiringFiles(requireFiles.value()) : definition);
+            client.create(name, definition);
         }
         output.printVersion("Created " + name + " at", 0);
         return 0;

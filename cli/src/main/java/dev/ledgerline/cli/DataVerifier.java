@@ -12,9 +12,10 @@ import dev.ledgerline.command.DataFileCheck;
 import dev.ledgerline.core.action.ActionWriter;
 import dev.ledgerline.core.action.JsonBuffer;
 import dev.ledgerline.core.action.StatsColumns;
+import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.run.MaskedRun;
-import dev.ledgerline.core.table.DescribedLog;
+import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.core.upkeep.fill.KeyCheck;
@@ -58,9 +59,16 @@ final class DataVerifier {
             }
         }
         // Plans do not list keys, so they are read from the store.
-        verifier.checkKeys((check, resources) -> DescribedLog.read(table.name(), verifier.info, resources)
-                .files()
-                .forEach(check::check));
+        verifier.checkKeys((check, resources) -> {
+            String location = verifier.info.location();
+            try (Ledger ledger = Ledger.embedded(
+                    Stores.open(location.substring(0, location.lastIndexOf('/')), resources), resources)) {
+                ledger.table(table.name(), verifier.info.id())
+                        .read(At.version(version))
+                        .files()
+                        .forEach(check::check);
+            }
+        });
         return verifier.findings(() -> table.describe(At.version(version)));
     }
 

@@ -55,7 +55,7 @@ final class WorkerCommand implements Callable<Integer> {
                             "Stopping. Unless an error precedes this, it got SIGTERM, SIGINT or SIGHUP, or its cluster has ended.");
             resources.disk().close();
         }));
-        try (LedgerlineClient client = coordinators.builder().relaying().connect();
+        try (LedgerlineClient client = coordinators.connect();
                 Worker worker = new Worker(client, resources, handlers);
                 StatementWorker unusedStatements = StatementWorker.start(
                         client,

@@ -204,8 +204,7 @@ class CommandsTest {
         product.output("alter", other, "--add-column", "note string");
 
         assertThat(product.output("describe", other, "--json"))
-                .contains(
-                        "\"properties\":{\"isolation\":\"serializable\",\"owner\":\"a=b\",\"requireFiles\":\"false\"}");
+                .contains("\"properties\":{\"isolation\":\"serializable\",\"owner\":\"a=b\"}");
         assertThat(product.output("describe", other, "--version", "0")).contains("owner=a=b", "tier=gold");
         assertThat(product.run("alter", other, "--property", "isolation=serialisable")
                         .status())
@@ -226,7 +225,7 @@ class CommandsTest {
                     .isEqualTo(2);
         }
         assertThat(product.output("describe", other, "--json"))
-                .contains("\"properties\":{\"isolation\":\"serializable\",\"requireFiles\":\"false\"}");
+                .contains("\"properties\":{\"isolation\":\"serializable\"}");
         product.output("drop", other);
     }
 

@@ -60,8 +60,8 @@ class LargeSchemasTest {
                     LedgerlineClient.connect(smallest(product).url())) {
                 IntStream.range(0, 4).parallel().forEach(i -> assertThat(client.tables())
                         .isEqualTo(names));
-                names.forEach(name -> assertThat(client.table(name).describe().definition())
-                        .isEqualTo(large(name).requiringFiles(false)));
+                names.forEach(name ->
+                        assertThat(client.table(name).describe().definition()).isEqualTo(large(name)));
             }
         }
     }

@@ -30,7 +30,6 @@ public final class ClientBuilder {
     private @Nullable String token = environment("LEDGERLINE_TOKEN");
     private @Nullable Path authority;
     private boolean discovers = true;
-    private boolean relays;
     private Duration retryFor = Duration.ofSeconds(60);
     private @Nullable Duration connectFor;
     private Consumer<LedgerlineException> onSetback = setback -> {};
@@ -50,12 +49,6 @@ public final class ClientBuilder {
     /** The bearer token. The default is {@code LEDGERLINE_TOKEN}. */
     public ClientBuilder token(@Nullable String token) {
         this.token = token;
-        return this;
-    }
-
-    /** For a worker, which passes errors on to writers: none then names a table that its request did not name. */
-    public ClientBuilder relaying() {
-        this.relays = true;
         return this;
     }
 
@@ -106,7 +99,6 @@ public final class ClientBuilder {
                 coordinators,
                 discovers,
                 token,
-                relays,
                 tls(),
                 retryFor,
                 connectFor == null ? retryFor : connectFor,

@@ -31,9 +31,6 @@ public final class Worker implements AutoCloseable {
     private final AtomicInteger tasksInHand = new AtomicInteger();
     private final CountDownLatch stopped = new CountDownLatch(1);
 
-    /** A token that has worked may be missing only from a token file that is being mended. */
-    private volatile boolean wasAccepted;
-
     /** The caller keeps {@code client} and {@code resources}, and closes them after the worker. */
     public Worker(LedgerlineClient client, Resources resources, List<TaskHandler> handlers) {
         this.client = client;
@@ -44,7 +41,7 @@ public final class Worker implements AutoCloseable {
     /**
      * Takes one task after another until the worker is closed. Call it from several threads to work on several at once.
      *
-     * @throws LedgerlineException if the token is refused before it was ever accepted
+     * @throws LedgerlineException if the token is refused, which waiting would not cure
      */
     public void work() throws InterruptedException {
         long pauseMillis = 0;
@@ -61,11 +58,9 @@ public final class Worker implements AutoCloseable {
 
     private Optional<Lease> lease() {
         try {
-            Optional<Lease> lease = client.lease();
-            wasAccepted = true;
-            return lease;
+            return client.lease();
         } catch (LedgerlineException e) {
-            if (!wasAccepted && (e.code() == ErrorCode.UNAUTHORIZED || e.code() == ErrorCode.FORBIDDEN)) {
+            if (e.code() == ErrorCode.UNAUTHORIZED || e.code() == ErrorCode.FORBIDDEN) {
                 throw e;
             }
             LOG.warn("Cannot ask for a task, and will keep trying: {}", e.detail());

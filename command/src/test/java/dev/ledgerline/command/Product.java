@@ -3,7 +3,6 @@ package dev.ledgerline.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ledgerline.api.schema.TableProperties;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,10 +93,7 @@ public final class Product implements AutoCloseable {
     public ProcessBuilder command(String... arguments) {
         ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(launcher.toString()), Stream.of(arguments))
                 .toList());
-        builder.environment()
-                .keySet()
-                .removeIf(
-                        name -> name.startsWith("LEDGERLINE_") && !name.equals(TableProperties.REQUIRE_FILES_VARIABLE));
+        builder.environment().keySet().removeIf(name -> name.startsWith("LEDGERLINE_"));
         builder.environment()
                 .put(
                         Launcher.PARENT_VARIABLE,

@@ -32,8 +32,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "import",
         description = {
-            "Adopt a Delta Lake table, an Iceberg table or a folder of Parquet files. Nothing in their folder is changed. Since their"
-                    + " owner may delete the data files, the table keeps a hard link to each, or else a copy. A plain folder's files are copied.",
+            "Adopt a Delta Lake table, an Iceberg table or a folder of Parquet files. The data files stay where they are, and nothing"
+                    + " in their folder is changed. The table keeps a hard link to each, or else a copy, since their owner may delete them.",
             "Run it again to pick up what has changed. Once the table has commits of its own, it only follows"
                     + " Delta's OPTIMIZE, and only if it has no such links or copies."
         })
@@ -74,19 +74,6 @@ public final class ImportCommand implements Callable<Integer> {
     private List<String> skipped = new ArrayList<>();
 
     @Option(
-            names = "--null",
-            paramLabel = "TEXT",
-            description = "With --from-parquet, the value in a folder's name that stands for null, such as NULL.")
-    private @Nullable String nullText;
-
-    @Option(
-            names = "--moved-to",
-            paramLabel = "DIR",
-            description =
-                    "With --from-iceberg, where the table's folder lies now, if its metadata names another place.")
-    private @Nullable String movedTo;
-
-    @Option(
             names = "--writer-time-zone",
             paramLabel = "ZONE",
             description = "The time zone in which the table was written, such as Europe/Oslo or UTC. Needed only for"
@@ -101,9 +88,8 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Option(
             names = "--no-copies",
-            description =
-                    "Link a folder's files, and do not copy those that cannot be linked, as on S3. That saves time and room, but nothing"
-                            + " may then change or delete them, such as Delta's VACUUM. A table that has them all keeps getting them.")
+            description = "Do not copy the files that cannot be linked, as on S3. That saves time and room, but nothing"
+                    + " may then delete them, such as Delta's VACUUM. A table that has them all keeps getting them.")
     private boolean noCopies;
 
     @Mixin
@@ -116,10 +102,8 @@ public final class ImportCommand implements Callable<Integer> {
     public Integer call() {
         if (from.delta == null && (writerZone != null || mendsStatistics)) {
             throw LedgerlineException.badRequest("--writer-time-zone and --mend-statistics go only with --from-delta.");
-        } else if (from.parquet == null && (!skipped.isEmpty() || nullText != null)) {
-            throw LedgerlineException.badRequest("--skip and --null go only with --from-parquet.");
-        } else if (from.iceberg == null && movedTo != null) {
-            throw LedgerlineException.badRequest("--moved-to goes only with --from-iceberg.");
+        } else if (from.parquet == null && !skipped.isEmpty()) {
+            throw LedgerlineException.badRequest("--skip goes only with --from-parquet.");
         }
         try (Resources resources = local.open()) {
             if (from.delta != null) {
@@ -131,15 +115,12 @@ public final class ImportCommand implements Callable<Integer> {
                 }
             } else if (from.parquet != null) {
                 importFiles(
-                        new ParquetFolder(Stores.open(from.parquet), skipped, nullText, resources.memory()),
-                        "files",
-                        resources);
+                        new ParquetFolder(Stores.open(from.parquet), skipped, resources.memory()), "files", resources);
             } else {
                 long deletesBytes = Runtime.getRuntime().maxMemory() / HEAP_PER_DELETES;
                 IcebergSnapshot snapshot = Progress.during(
                         "Reading manifests",
-                        () -> new IcebergSnapshot(
-                                Objects.requireNonNull(from.iceberg), movedTo, deletesBytes, resources.memory()));
+                        () -> new IcebergSnapshot(Objects.requireNonNull(from.iceberg), deletesBytes));
                 importFiles(snapshot, "snapshot " + snapshot.snapshotId(), resources);
             }
         }
@@ -157,7 +138,9 @@ public final class ImportCommand implements Callable<Integer> {
                 "Version %d of %s holds the %s's %s: %,d live files (%,d adds and %,d removes now).%n",
                 result.version(), table, source.title(), what, result.liveFiles(), result.adds(), result.removes());
         if (result.copies() > 0) {
-            System.err.println("Copied " + Counts.count(result.copies(), "file") + " into the table's folder.");
+            System.err.println(
+                    "Copied " + Counts.count(result.copies(), "file")
+                            + " into the table's folder, since they have deleted rows, other names for a column, or the name of an earlier file.");
         }
         if (result.filesWithoutBounds() > 0) {
             System.err.println(

@@ -6,15 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.KnownBug;
-import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.sort.ChangeBuilder;
-import dev.ledgerline.core.store.ForwardingStore;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
@@ -30,7 +27,6 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.spark.sql.delta.DeltaLog;
 import org.junit.jupiter.api.AfterEach;
@@ -291,47 +287,6 @@ class DeltaOnSparkTest {
         assertThat(Delta.rows(empty)).isEmpty();
         assertThatThrownBy(() -> workspace.export(At.newest(), empty))
                 .hasMessageContaining("already holds a Delta log");
-    }
-
-    @Test
-    void anExportThatIsRefusedBesideAnotherLeavesNoTrace() throws IOException {
-        Delta.sql(source, "CREATE TABLE $T USING delta AS SELECT 1 AS id");
-        workspace.importFrom(source);
-        Path target = folder.resolve("out");
-        AtomicBoolean isFirstLook = new AtomicBoolean(true);
-        Store slow = new ForwardingStore(Stores.open(target.toString())) {
-            @Override
-            public List<String> list(String prefix, String startAfter, int limit) {
-                List<String> names = super.list(prefix, startAfter, limit);
-                if (isFirstLook.getAndSet(false)) {
-                    try (Workspace other = new Workspace(folder)) {
-                        other.export(At.version(0), target);
-                    }
-                }
-                return names;
-            }
-        };
-
-        assertThatThrownBy(() -> workspace.export(At.newest(), slow)).hasMessageContaining("already holds");
-
-        assertThat(target.resolve("_delta_log").toFile().list())
-                .allMatch(name -> name.equals("_last_checkpoint") || name.startsWith("0".repeat(20)));
-        assertThat(Delta.rows(target)).isEmpty();
-    }
-
-    @Test
-    @KnownBug(value = "deltas-extra-column", failsWith = "the rows with the added column")
-    void aColumnThatDeltasFilesHaveAndItsTableLacksIsNullOnceItIsAdded() throws IOException {
-        Delta.sql(source, "CREATE TABLE $T USING delta AS SELECT 1 AS id, 'old' AS note");
-        edit(source, 0, "\\\"name\\\":\\\"note", "\\\"name\\\":\\\"memo");
-        workspace.importFrom(source);
-
-        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE)
-                .alter(new TableChange(List.of(Field.of("note", DataType.Primitive.STRING)), null)));
-
-        assertThat(Delta.rows(Delta.read(workspace.export()).select("id", "note")))
-                .as("the rows with the added column")
-                .containsExactly("{\"id\":1,\"note\":null}");
     }
 
     private void commit(String path, long size) {

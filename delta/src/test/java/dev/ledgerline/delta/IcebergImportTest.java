@@ -3,41 +3,23 @@ package dev.ledgerline.delta;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.ledgerline.api.Json;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableChange;
-import dev.ledgerline.api.schema.ColumnChanges;
 import dev.ledgerline.api.schema.Comments;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.core.cache.Stores;
-import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.delta.iceberg.IcebergSnapshot;
 import dev.ledgerline.delta.importer.FileImport;
-import dev.ledgerline.parquet.ChangedColumns;
-import dev.ledgerline.parquet.StoredFooter;
-import dev.ledgerline.parquet.StoredSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.apache.iceberg.BaseTable;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.hadoop.HadoopTables;
@@ -103,7 +85,6 @@ class IcebergImportTest {
                 .map(file -> file.at("/stats/maxValues/id").asInt())
                 .containsOnly(1, 2);
         assertThat(Workspace.stamps(location())).isEqualTo(before);
-        assertThat(importAndCompare().version()).isOne();
     }
 
     @Test
@@ -173,28 +154,6 @@ class IcebergImportTest {
     }
 
     @Test
-    void aCopysDroppedColumnIsNotTakenForAWritersSlipOnceAnotherGetsItsName() {
-        sql(
-                "CREATE TABLE $T USING iceberg TBLPROPERTIES (" + MERGE_ON_READ
-                        + ") AS SELECT id, 5 AS net FROM range(0, 2, 1, 1)",
-                "DELETE FROM $T WHERE id = 1",
-                "ALTER TABLE $T DROP COLUMN net",
-                "ALTER TABLE $T ADD COLUMN kg INT");
-        assertThat(importAndCompare().copies()).isOne();
-
-        workspace.withLedger(
-                ledger -> ledger.table(Workspace.TABLE).alter(TableChange.of(ColumnChanges.renaming("kg", "net"))));
-
-        assertThat(Delta.rows(workspace.export())).containsExactly("{\"id\":0,\"net\":null}");
-        Path copy = workspace.tableFolder().resolve(workspace.files().firstKey());
-        StoredSchema stored = StoredFooter.of(copy, copy.toString()).columns().orElseThrow();
-        ChangedColumns changed = ChangedColumns.of(workspace.describe().definition());
-        changed.requireNoMisnaming(copy.toString(), stored, "kg");
-        assertThatThrownBy(() -> changed.requireNoMisnaming("own.parquet", stored, "kg"))
-                .hasMessageContaining("files hold as 'kg'");
-    }
-
-    @Test
     void equalityDeletesAreRefusedByName() {
         sql("CREATE TABLE $T USING iceberg AS SELECT 1 AS id");
         Table table = table();
@@ -244,182 +203,13 @@ class IcebergImportTest {
     }
 
     @Test
-    void aTableCountsAsMovedOnlyIfItsNewPlaceIsGiven() throws IOException {
+    void aTableThatWasMovedIsFoundAroundItsMetadata() throws IOException {
         sql("CREATE TABLE $T USING iceberg AS SELECT 1 AS id");
         Path relative = location().relativize(Path.of(metadataFile()));
         Path moved = Files.move(location(), folder.resolve("moved"));
-        String file = moved.resolve(relative).toString();
 
-        assertThatThrownBy(() -> workspace.iceberg(file)).hasMessageContaining("--moved-to");
-        workspace.importFrom(workspace.iceberg(file, moved.toString()));
+        workspace.importFrom(new IcebergSnapshot(moved.resolve(relative).toString(), 1 << 20));
         assertThat(Delta.rows(workspace.export())).containsExactly("{\"id\":1}");
-    }
-
-    @Test
-    void aTableWhoseMetadataLiesElsewhereKeepsItsOwnFiles() throws IOException {
-        Path elsewhere = Files.createDirectories(folder.resolve("fast/t/metadata"));
-        sql("CREATE TABLE $T USING iceberg AS SELECT 1 AS id");
-        ObjectNode metadata = (ObjectNode) Workspace.json(Files.readString(Path.of(metadataFile())));
-        ObjectNode snapshot = (ObjectNode) metadata.at("/snapshots/0");
-        Path list = Files.move(Path.of(snapshot.path("manifest-list").asText()), elsewhere.resolve("snap.avro"));
-        snapshot.put("manifest-list", list.toString());
-        Path file = Files.writeString(elsewhere.resolve("1.metadata.json"), metadata.toString());
-
-        workspace.importFrom(workspace.iceberg(file.toString()));
-
-        assertThat(Delta.rows(workspace.export())).containsExactly("{\"id\":1}");
-    }
-
-    @Test
-    void aHistoryIsNeverHeldInMemory() throws Exception {
-        sql("CREATE TABLE $T USING iceberg AS SELECT 1 AS id");
-        ObjectNode metadata = (ObjectNode) Workspace.json(Files.readString(Path.of(metadataFile())));
-        ArrayNode snapshots = (ArrayNode) metadata.path("snapshots");
-        JsonNode earlier = snapshots.get(0).<ObjectNode>deepCopy().put("snapshot-id", 7);
-        IntStream.range(0, 150_000).forEach(unused -> snapshots.add(earlier));
-        Path file = location().resolve("metadata/long.metadata.json");
-        Json.mapper().writeValue(file.toFile(), metadata);
-
-        assertThat(importInSmallHeap(file)).isEqualTo("read");
-        snapshots.removeAll().add(earlier);
-        metadata.put("current-snapshot-id", 7);
-        IntStream.range(0, 1_000_000)
-                .forEach(i -> metadata.withObject("/properties").put("key-" + i, "value"));
-        Json.mapper().writeValue(file.toFile(), metadata);
-        assertThat(importInSmallHeap(file)).isEqualTo("TOO_LARGE");
-    }
-
-    private static String importInSmallHeap(Path file) throws Exception {
-        String java = ProcessHandle.current().info().command().orElseThrow();
-        String printed = Programs.run(new ProcessBuilder(
-                java,
-                "-Xmx64m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Reading.class.getName(),
-                file.toString()));
-        return printed.lines().reduce("", (earlier, last) -> last);
-    }
-
-    /** Reads a metadata file, and says how that went. */
-    static final class Reading {
-        public static void main(String[] file) {
-            try (TestResources test = TestResources.create(16 << 20)) {
-                new IcebergSnapshot(file[0], null, 1 << 20, test.resources().memory());
-                System.out.println("read");
-            } catch (LedgerlineException e) {
-                System.out.println(e.code());
-            }
-        }
-    }
-
-    @Test
-    void aSecondRunRefusesADefaultThatTheHeldFilesLack() {
-        sql("CREATE TABLE $T USING iceberg TBLPROPERTIES ('format-version' = 3) AS SELECT 1 AS id");
-        importAndCompare();
-        table().updateSchema()
-                .addColumn("kg", Types.IntegerType.get(), Literal.of(7))
-                .commit();
-
-        assertThatThrownBy(this::importAndCompare).hasMessageContaining("'kg', whose initial-default");
-        assertThat(workspace.describe().version()).isOne();
-    }
-
-    @Test
-    void aFileThatIsListedTwiceIsRefusedByNameFirstOrLater() {
-        sql("CREATE TABLE $T USING iceberg AS SELECT 1 AS id");
-        importAndCompare();
-        Table table = table();
-        table.newAppend().appendFile(firstFile(table)).commit();
-
-        assertThatThrownBy(this::importAndCompare).hasMessageContaining(".parquet twice");
-        try (Workspace fresh = new Workspace(folder.resolve("fresh"))) {
-            assertThatThrownBy(() -> fresh.importFrom(fresh.iceberg(metadataFile())))
-                    .hasMessageContaining(".parquet' twice");
-        }
-    }
-
-    @ParameterizedTest(name = "renamed: {0}")
-    @ValueSource(booleans = {false, true})
-    void aFileThatContradictsItsPartitionIsRefused(boolean isRenamed) {
-        sql("CREATE TABLE $T USING iceberg AS SELECT id, if(id = 1, NULL, 'Oslo') AS depot FROM range(0, 3, 1, 1)");
-        Table table = table();
-        DataFile file = firstFile(table);
-        if (isRenamed) {
-            table.updateSchema().renameColumn("depot", "city").commit();
-        }
-        String column = isRenamed ? "city" : "depot";
-        table.updateSpec().addField(column).commit();
-        table.newDelete().deleteFile(file).commit();
-        table.newAppend()
-                .appendFile(DataFiles.builder(table.spec())
-                        .withPath(file.location())
-                        .withFileSizeInBytes(file.fileSizeInBytes())
-                        .withRecordCount(3)
-                        .withPartitionPath(column + "=Oslo")
-                        .build())
-                .commit();
-
-        assertRefused("other values in '" + column + "' than its manifest's, Oslo");
-    }
-
-    @Test
-    void partitionsOfEveryTypeAgreeWithTheirFilesAlsoOnceWidenedOrRenamed() {
-        sql(
-                "CREATE TABLE $T USING iceberg PARTITIONED BY (i, f, d, nan, n, at, local, flag, text) TBLPROPERTIES ("
-                        + MERGE_ON_READ + ") AS SELECT id, 1 AS i, float(0.1) AS f, -0D AS d, double('NaN') AS nan,"
-                        + " CAST(-1.5 AS DECIMAL(4,1)) AS n, TIMESTAMP '1969-12-31 23:59:59.5' AS at,"
-                        + " TIMESTAMP_NTZ '2026-01-01 00:00:00' AS local, true AS flag, repeat('x', 90) AS text"
-                        + " FROM range(0, 3, 1, 1)",
-                "ALTER TABLE $T ALTER COLUMN i TYPE BIGINT",
-                "ALTER TABLE $T ALTER COLUMN f TYPE DOUBLE",
-                "ALTER TABLE $T ALTER COLUMN n TYPE DECIMAL(30,1)",
-                "ALTER TABLE $T RENAME COLUMN flag TO mark",
-                "DELETE FROM $T WHERE id = 1");
-
-        workspace.importFrom(workspace.iceberg(metadataFile()));
-
-        assertThat(workspace.describe().partitionBy()).hasSize(9);
-        assertThat(workspace.files().values())
-                .map(file -> file.at("/stats/numRecords").asInt())
-                .containsExactly(2);
-    }
-
-    @Test
-    void positionDeletesInAnotherPartitionThanTheirFileAreRefused() {
-        sql(
-                "CREATE TABLE $T USING iceberg PARTITIONED BY (p) TBLPROPERTIES (" + MERGE_ON_READ
-                        + ") AS SELECT id, 1 AS p FROM range(0, 3, 1, 1)",
-                "DELETE FROM $T WHERE id = 1");
-        Table table = table();
-        DeleteFile deletes = tasksOf(table).get(0).deletes().get(0);
-        table.newRowDelta()
-                .removeDeletes(deletes)
-                .addDeletes(FileMetadata.deleteFileBuilder(table.spec())
-                        .ofPositionDeletes()
-                        .withPath(deletes.location())
-                        .withFileSizeInBytes(deletes.fileSizeInBytes())
-                        .withRecordCount(1)
-                        .withPartitionPath("p=2")
-                        .build())
-                .commit();
-
-        assertThat(Delta.spark().table(name).count()).isEqualTo(3);
-        assertRefused("in another partition than that file's");
-    }
-
-    @Test
-    void aFolderInsideTheTableIsNoPlainFolder() throws IOException {
-        sql(
-                "CREATE TABLE $T USING iceberg PARTITIONED BY (p) TBLPROPERTIES (" + MERGE_ON_READ
-                        + ") AS SELECT id, 1 AS p FROM range(0, 3, 1, 1)",
-                "DELETE FROM $T WHERE id = 1");
-        Consumer<Path> importing = path -> workspace.importFrom(workspace.folder(Stores.open(path.toString())));
-
-        assertThatThrownBy(() -> importing.accept(location().resolve("data/p=1")))
-                .hasMessageContaining("part of an Iceberg table");
-        Path apart = Files.move(location().resolve("data"), folder.resolve("apart"));
-        assertThatThrownBy(() -> importing.accept(apart)).hasMessageContaining("lists rows that are deleted");
     }
 
     @Test
@@ -427,7 +217,7 @@ class IcebergImportTest {
         Path lake = Files.createDirectory(folder.resolve("lake"));
         String printed = Programs.withPyIceberg("writers/write_iceberg.py", lake);
 
-        workspace.importFrom(workspace.iceberg(printed.lines().reduce("", (earlier, last) -> last)));
+        workspace.importFrom(new IcebergSnapshot(printed.lines().reduce("", (earlier, last) -> last), 1 << 20));
 
         assertThat(Delta.rows(workspace.export()))
                 .containsExactly(
@@ -435,16 +225,6 @@ class IcebergImportTest {
                         "{\"number\":3,\"city\":null}",
                         "{\"number\":4,\"city\":\"Oslo\"}",
                         "{\"number\":5,\"city\":\"Oslo\"}");
-    }
-
-    private static List<FileScanTask> tasksOf(Table table) {
-        List<FileScanTask> tasks = new ArrayList<>();
-        table.newScan().planFiles().forEach(tasks::add);
-        return tasks;
-    }
-
-    private static DataFile firstFile(Table table) {
-        return tasksOf(table).get(0).file();
     }
 
     private void sql(String... statements) {
@@ -477,7 +257,7 @@ class IcebergImportTest {
     }
 
     private FileImport.Result importAndCompare() {
-        FileImport.Result result = workspace.importFrom(workspace.iceberg(metadataFile()));
+        FileImport.Result result = workspace.importFrom(new IcebergSnapshot(metadataFile(), 1 << 20));
         var expected = Delta.spark().table(name);
         assertThat(Delta.rows(Delta.read(workspace.export()).selectExpr(expected.columns())))
                 .isEqualTo(Delta.rows(expected));
@@ -485,7 +265,7 @@ class IcebergImportTest {
     }
 
     private void assertRefused(String problem) {
-        assertThatThrownBy(() -> workspace.importFrom(workspace.iceberg(metadataFile())))
+        assertThatThrownBy(() -> workspace.importFrom(new IcebergSnapshot(metadataFile(), 1 << 20)))
                 .hasMessageContaining(problem);
         assertThat(workspace.withLedger(Ledger::tables)).isEmpty();
     }

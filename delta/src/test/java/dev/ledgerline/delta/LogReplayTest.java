@@ -10,7 +10,6 @@ import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
@@ -67,10 +66,6 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Logs that Delta's writers would take too long to make, or would never make. JSON is written with single quotes. */
 class LogReplayTest {
-    /** The writer vouches for its files, so these tests need store none. */
-    private static final CommitOptions WITHOUT_FILES =
-            CommitOptions.NONE.withSender(Sender.UNKNOWN.havingSeenFiles(true));
-
     static final String PROTOCOL = "{'protocol':{'minReaderVersion':1,'minWriterVersion':2}}";
     static final String METADATA = "{'metaData':{'id':'one','partitionColumns':[],'schemaString':"
             + "'{\\'type\\':\\'struct\\',\\'fields\\':[{\\'name\\':\\'n\\',\\'type\\':\\'long\\'}]}'}}";
@@ -447,13 +442,12 @@ class LogReplayTest {
                         "'root':'" + workspace.describe().definition().root() + "',")
                 + line.formatted(copy, "")
                 + line.formatted("own", "");
-        Files.writeString(workspace.tableFolder().resolve(copy), "1");
         workspace.withLedger(ledger -> {
             Table table = ledger.table(Workspace.TABLE);
             try (ChangeBuilder change = table.newChange()) {
                 change.readJsonLines(
                         new ByteArrayInputStream(lines.replace('\'', '"').getBytes(UTF_8)));
-                return table.commit(change.finish(), WITHOUT_FILES);
+                return table.commit(change.finish(), CommitOptions.NONE);
             }
         });
 
@@ -877,7 +871,8 @@ class LogReplayTest {
 
     private void commitToTable(String... actions) {
         byte[] lines = (String.join("\n", actions) + "\n").replace('\'', '"').getBytes(StandardCharsets.UTF_8);
-        workspace.withLedger(ledger -> ledger.table(Workspace.TABLE).commitLines(lines, lines.length, WITHOUT_FILES));
+        workspace.withLedger(
+                ledger -> ledger.table(Workspace.TABLE).commitLines(lines, lines.length, CommitOptions.NONE));
     }
 
     private CommitInfo lastCommit() {

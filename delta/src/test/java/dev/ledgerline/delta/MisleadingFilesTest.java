@@ -159,19 +159,6 @@ class MisleadingFilesTest {
     }
 
     @Test
-    @KnownBug(value = "delta-readers-own-filters", failsWith = "the rows of a zero with the other sign")
-    void deltaRsFindsTheOtherZero() throws Exception {
-        TableDefinition table = TableDefinition.of(
-                List.of(Field.of("kg", DataType.Primitive.DOUBLE), Field.of("port", DataType.Primitive.STRING)),
-                List.of("port"));
-        commit(table, "port=a%3Db", "double('-0.0') AS kg", "CORRECTED", null);
-
-        assertThat(Programs.withDeltaRs("count_zeros.py", workspace.export()).strip())
-                .as("the rows of a zero with the other sign")
-                .isEqualTo("1");
-    }
-
-    @Test
     void sparkDoesNotTakeLooseBoundsForValues() {
         commit("port=a%3Db", "DATE '2026-12-01' AS day", "CORRECTED", LOOSE);
 

@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.TableChange;
@@ -30,7 +28,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,42 +83,6 @@ class SpareCopiesTest {
         assertThat(vacuumed).containsExactly(SpareRoot.folderFor(delta.location()) + "/b");
         assertThat(spares.list("", "", 9)).containsExactly("day=1/a");
         assertThat(delta.size("b")).isPositive();
-    }
-
-    @ParameterizedTest(name = "Delta on S3: {0}, store on S3: {1}")
-    @CsvSource({"true,true", "true,false", "false,true"})
-    void anEntryStatesTheChecksumOfItsCopy(boolean deltaOnS3, boolean storeOnS3) {
-        open(deltaOnS3, storeOnS3);
-
-        workspace.importFrom(delta, true);
-
-        assertThat(workspace.files()).hasSize(2).allSatisfy((path, entry) -> {
-            CRC32C sum = new CRC32C();
-            sum.update(spares.read(path));
-            assertThat(entry.path("crc32c").asLong(-1)).isEqualTo(sum.getValue());
-        });
-    }
-
-    @Test
-    @KnownBug(value = "delta-reuses-a-path", failsWith = "the file of version 1")
-    void aPathThatDeltaUsesAgainKeepsItsEarlierFileForEarlierVersions() {
-        open(false, false);
-        workspace.importFrom(delta, true);
-        commit(1, LogReplayTest.remove("b", 0));
-        delta.delete(List.of("b"));
-        put("b", "later");
-        commit(2, LogReplayTest.add("b", 5));
-
-        workspace.importFrom(delta, true);
-
-        String root = workspace.withLedger(
-                ledger -> Workspace.filesIn(ledger.table(Workspace.TABLE).read(At.version(1)))
-                        .get("b")
-                        .path("root")
-                        .asText());
-        assertThat(new String(Stores.open(root).read("b"), UTF_8))
-                .as("the file of version 1")
-                .isEqualTo("b");
     }
 
     @Test

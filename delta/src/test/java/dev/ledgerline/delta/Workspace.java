@@ -20,7 +20,6 @@ import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.delta.exporter.DeltaExport;
 import dev.ledgerline.delta.folder.ParquetFolder;
-import dev.ledgerline.delta.iceberg.IcebergSnapshot;
 import dev.ledgerline.delta.importer.Advice;
 import dev.ledgerline.delta.importer.DeltaImport;
 import dev.ledgerline.delta.importer.FileImport;
@@ -101,20 +100,7 @@ final class Workspace implements AutoCloseable {
     }
 
     ParquetFolder folder(Store root, String... skipped) {
-        return new ParquetFolder(root, List.of(skipped), null, test.resources().memory());
-    }
-
-    ParquetFolder folderWithNull(Store root, String nullText) {
-        return new ParquetFolder(root, List.of(), nullText, test.resources().memory());
-    }
-
-    IcebergSnapshot iceberg(String metadataFile) {
-        return iceberg(metadataFile, null);
-    }
-
-    IcebergSnapshot iceberg(String metadataFile, String movedTo) {
-        return new IcebergSnapshot(
-                metadataFile, movedTo, 1 << 20, test.resources().memory());
+        return new ParquetFolder(root, List.of(skipped), test.resources().memory());
     }
 
     String advice() {
@@ -140,13 +126,9 @@ final class Workspace implements AutoCloseable {
     }
 
     Path export(At at, Path target) {
-        export(at, Stores.open(target.toString()));
-        return target;
-    }
-
-    void export(At at, Store target) {
-        notices = DeltaExport.run(store, TABLE, at, target, test.resources(), count -> {})
+        notices = DeltaExport.run(store, TABLE, at, Stores.open(target.toString()), test.resources(), count -> {})
                 .notices();
+        return target;
     }
 
     /** Those of the last export. */
@@ -166,11 +148,7 @@ final class Workspace implements AutoCloseable {
 
     /** The live adds, with statistics, by path. */
     SortedMap<String, JsonNode> files() {
-        return withLedger(ledger -> filesIn(ledger.table(TABLE).read(At.newest())));
-    }
-
-    static SortedMap<String, JsonNode> filesIn(View view) {
-        JsonBuffer plan = print(view);
+        JsonBuffer plan = withLedger(ledger -> print(ledger.table(TABLE).read(At.newest())));
         SortedMap<String, JsonNode> files = new TreeMap<>();
         plan.toString()
                 .lines()

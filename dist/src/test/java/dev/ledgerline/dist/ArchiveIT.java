@@ -162,32 +162,6 @@ class ArchiveIT {
     }
 
     @Test
-    void aCommitNeedsItsFilesUntilTheStepThatItsRefusalNames() throws Exception {
-        Files.writeString(folder.resolve("entry.json"), "{\"add\":{\"path\":\"a.parquet\",\"size\":500}}\n");
-        product.output("create", "strict", "--schema", "id long");
-
-        assertThat(product.run("commit", "strict", "entry.json").err())
-                .contains("has no file", "ledgerline alter strict --property requireFiles=false");
-
-        product.output("alter", "strict", "--property", "requireFiles=false");
-        assertThat(product.output("commit", "strict", "entry.json")).contains("2");
-    }
-
-    @Test
-    void aCoordinatorsOptionExemptsNewTablesButNotThoseOfAppend() throws Exception {
-        Files.writeString(folder.resolve("one.csv"), "id\n1\n");
-        String at = "--coordinator="
-                + product.coordinator(folder.resolve("lax").toString(), "--require-files=false")
-                        .url();
-
-        product.output("create", "lax", "--schema", "id long", at);
-        product.output("append", "appended", "one.csv", at);
-
-        assertThat(product.output("describe", "lax", at)).containsPattern("requireFiles\\W+false");
-        assertThat(product.output("describe", "appended", at)).containsPattern("requireFiles\\W+true");
-    }
-
-    @Test
     void theLaunchersProcessIsTheCoordinatorAndHasNoEngineOnItsClassPath() throws IOException {
         assertThat(coordinator.process().info().command().orElseThrow()).endsWith("java");
         try (Stream<Path> jars = Files.list(home.resolve("lib/ledgerline-cli"))) {

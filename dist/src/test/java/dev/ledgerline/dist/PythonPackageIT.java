@@ -66,7 +66,6 @@ class PythonPackageIT {
                 "test_keys test_members test_scan",
                 "test_vectors test_changed_rows test_folder",
                 "test_changes",
-                "test_filters",
                 "test_workers test_client",
                 "test_crc32c test_stores.DirectoryTest",
                 "test_stores.S3Test")) {

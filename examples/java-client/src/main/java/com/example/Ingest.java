@@ -16,10 +16,8 @@ public final class Ingest {
     private Ingest() {}
 
     public static void main(String[] arguments) {
-        // This example stores no files. A real writer stores each before its commit, and leaves requiringFiles out.
-        TableDefinition definition = TableDefinition.of(
-                        List.of(Field.of("weight_kg", DataType.parse("double"))), List.of())
-                .requiringFiles(false);
+        TableDefinition definition =
+                TableDefinition.of(List.of(Field.of("weight_kg", DataType.parse("double"))), List.of());
         try (LedgerlineClient client = LedgerlineClient.connect(arguments[0])) {
             TableClient table = client.create("example", definition);
 

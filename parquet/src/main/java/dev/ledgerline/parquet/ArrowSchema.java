@@ -10,9 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Date;
 import org.apache.arrow.flatbuf.DateUnit;
 import org.apache.arrow.flatbuf.Duration;
@@ -61,24 +58,6 @@ final class ArrowSchema {
             return base64.isEmpty() ? Map.of() : new ArrowSchema(base64.getBytes(StandardCharsets.US_ASCII)).meanings();
         } catch (RuntimeException malformed) {
             return Map.of();
-        }
-    }
-
-    /** The columns that are categories with an order of their own, which Parquet does not keep. */
-    static Set<String> orderedCategories(String base64) {
-        try {
-            if (base64.isEmpty()) {
-                return Set.of();
-            }
-            Schema schema = new ArrowSchema(base64.getBytes(StandardCharsets.US_ASCII)).schema;
-            return IntStream.range(0, schema.fieldsLength())
-                    .mapToObj(schema::fields)
-                    .filter(field ->
-                            field.dictionary() != null && field.dictionary().isOrdered())
-                    .map(field -> Objects.requireNonNullElse(field.name(), ""))
-                    .collect(Collectors.toSet());
-        } catch (RuntimeException malformed) {
-            return Set.of();
         }
     }
 

@@ -66,7 +66,6 @@ final class ChunkParser {
                 chunk.setStatistics(new Statistics());
                 thrift.fields(this::statistic);
             }
-            case 14 -> chunk.setBloom_filter_offset(thrift.readI64());
             case 16 -> thrift.fields(this::sizeStatistic);
             default -> thrift.skip(field);
         }

@@ -64,9 +64,6 @@ public final class Conformance {
         }
         FileStatistics stated = gathered.finish(footer.records());
         requireValues(file, stated, partitionValues, footer.records());
-        ForbiddenNulls.firstIn(file, size, footer, table).ifPresent(column -> {
-            throw refusal(file, "may hold a null in a part of the column '" + column + "' that allows none");
-        });
         return footer.origin().hasReliableStatistics()
                 ? stated.conforming(verdict.isComplete
                         && ofPartitions.isEmpty()
@@ -88,16 +85,10 @@ public final class Conformance {
         }
         FileColumn root = FileColumn.of(footer.schema());
         ColumnLookup.Gaps gaps = columns.gaps(root, hazards.of(footer));
-        List<Field> fields = footer.columns().orElseThrow().fields();
-        // A writer may have begun before a drop. Its ids show that it meant no later column of the same name.
         Optional<String> misfit = StoredTypes.unknownField(
-                        root.hasIds() ? ChangedColumns.of(table).withoutDropped(fields) : fields, table.schema())
+                        footer.columns().orElseThrow().fields(), table.schema())
                 .map(name -> "has a column '" + name + "', which the table lacks or stores under another name")
                 .or(() -> columns.misreading(root))
-                .or(() -> table.misleadingName()
-                        .filter(name -> !root.hasIds())
-                        .map(name -> "has no field ids, and since the table's columns were changed, the name '" + name
-                                + "' does not tell which is meant. Use 'ledgerline append'"))
                 .or(() -> gaps.hazards().stream().map(Hazard::problem).findFirst());
         Verdict verdict = new Verdict(
                 footer,

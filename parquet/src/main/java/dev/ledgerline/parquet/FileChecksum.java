@@ -30,10 +30,9 @@ public final class FileChecksum {
 
     /** Takes one request. Null for a large file. */
     public static @Nullable Long ifSmall(Store folder, String path, long size) {
-        return size > SMALL_BYTES ? null : of(folder, path, size);
-    }
-
-    public static long of(Store folder, String path, long size) {
+        if (size > SMALL_BYTES) {
+            return null;
+        }
         InOrder pieces = new InOrder();
         try {
             while (pieces.summedBytes < size) {
@@ -60,14 +59,10 @@ public final class FileChecksum {
         }
     }
 
-    /**
-     * For a reader of a part of the file. A large one is read whole for its first part only, whose failure fails the query.
-     *
-     * @param start where the part begins
-     */
-    public static void requireForPart(Store folder, String path, long size, long start, @Nullable Long committed) {
-        if (committed != null && (start == 0 || size <= SMALL_BYTES)) {
-            requireEqual(of(folder, path, size), folder.location() + "/" + path, committed);
+    public static void requireIfSmall(Store folder, String path, long size, @Nullable Long committed) {
+        Long found = committed == null ? null : ifSmall(folder, path, size);
+        if (committed != null && found != null) {
+            requireEqual(found, folder.location() + "/" + path, committed);
         }
     }
 

@@ -18,7 +18,6 @@ import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.SchemaElement;
 import shaded.parquet.org.apache.thrift.TException;
 
 /**
@@ -38,8 +37,6 @@ public final class FileKeys implements KeyReader.OpenFile {
     private final FileBytes file;
     private final List<Field> columns;
     private final long rows;
-    private final ChangedColumns changed;
-    private final List<SchemaElement> schema;
 
     /** By physical name. Engines differ on names that differ only in case, so all of those count. */
     private final Map<String, List<StoredChunk>> chunks = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -47,17 +44,15 @@ public final class FileKeys implements KeyReader.OpenFile {
     /** Reads the footer. */
     public FileKeys(FileBytes unchecked, TableDefinition table) {
         file = CheckedFile.checking(unchecked);
-        changed = ChangedColumns.of(table);
         columns = table.keyColumns().stream()
                 .map(name -> table.column(name).orElseThrow())
                 .toList();
         columns.forEach(column -> chunks.put(column.physicalName(), new ArrayList<>()));
         try {
-            FooterParser footer = FooterParser.parse(
-                    file, FooterParser.Limits.NONE, chunks::containsKey, chunk -> chunksOf(chunk.column())
-                            .add(chunk));
-            rows = footer.rowsInGroups();
-            schema = footer.footer().schema();
+            rows = FooterParser.parse(
+                            file, FooterParser.Limits.NONE, chunks::containsKey, chunk -> chunksOf(chunk.column())
+                                    .add(chunk))
+                    .rowsInGroups();
         } catch (TException e) {
             throw ParquetFile.unreadable(file.name(), e);
         }
@@ -85,7 +80,7 @@ public final class FileKeys implements KeyReader.OpenFile {
         return BYTES_PER_KEY * keys + Math.min(chunkBytes, PAGE_BYTES);
     }
 
-    /** A column that the file lacks is null in every row, so it has an empty set, unless it is misnamed. */
+    /** A column that the file lacks is null in every row, so it has an empty set. */
     @Override
     public Map<String, KeyHashes> read(Consumer<String> leftOut) {
         long bytes = mostBytes();
@@ -119,9 +114,6 @@ public final class FileKeys implements KeyReader.OpenFile {
     private KeyHashes read(Field column) throws IOException {
         KeyHashes hashes = new KeyHashes();
         List<StoredChunk> stored = chunksOf(column.physicalName());
-        if (stored.isEmpty()) {
-            changed.requireNoMisnaming(file.name(), new StoredSchema(schema), column.physicalName());
-        }
         long rowsRead = 0;
         long[] added = {0};
         for (StoredChunk chunk : stored) {

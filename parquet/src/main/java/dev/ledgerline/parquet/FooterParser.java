@@ -36,9 +36,6 @@ final class FooterParser {
 
     private static final int LONGEST_KEPT_TEXT = 256;
 
-    /** That of the type, the total one of floating-point numbers, and that of INT96 timestamps. */
-    private static final int LAST_KNOWN_ORDER = 3;
-
     private final String name;
     private final Limits limits;
     private final Thrift thrift;
@@ -68,7 +65,6 @@ final class FooterParser {
     private boolean hasBounds;
     private boolean hasOnlyDeprecatedBounds;
     private boolean hasColumnOrders;
-    private boolean hasUnknownOrder;
     private @Nullable String obstacle;
 
     /**
@@ -131,7 +127,7 @@ final class FooterParser {
     StoredFooter footer() {
         Set<String> doubted =
                 filterable(doubtedNulls()).map(leaf -> leaf.path.get(0)).collect(Collectors.toSet());
-        Origin origin = Origin.of(createdBy, metadata, hasUnknownOrder);
+        Origin origin = Origin.of(createdBy, metadata, false);
         return new StoredFooter(
                 schema,
                 records,
@@ -143,25 +139,10 @@ final class FooterParser {
 
     /** For those who read the file with DuckDB. Without column orders, the meaning of bounds is undefined. */
     ParquetFile.Layout layout() {
-        Origin origin = Origin.of(createdBy, metadata, hasOnlyDeprecatedBounds || !hasColumnOrders || hasUnknownOrder);
+        Origin origin = Origin.of(createdBy, metadata, hasOnlyDeprecatedBounds || !hasColumnOrders);
         boolean doubtsNulls = !doubtedNulls().isEmpty() && !origin.hasReliableStatistics();
-        String unstoredIndex = PandasIndex.namedRangeIn(metadata.getOrDefault(PandasIndex.KEY, ""))
-                .filter(index -> rowsInGroups > 0
-                        && leaves.stream().noneMatch(leaf -> leaf.path.get(0).equals(index)))
-                .orElse(null);
         return new ParquetFile.Layout(
-                schema,
-                origin,
-                doubtsNulls,
-                Meaning.notedIn(metadata),
-                unknownAnnotations,
-                obstacle,
-                unstoredIndex,
-                ArrowSchema.orderedCategories(metadata.getOrDefault(ArrowSchema.KEY, "")));
-    }
-
-    String createdBy() {
-        return createdBy;
+                schema, origin, doubtsNulls, Meaning.notedIn(metadata), unknownAnnotations, obstacle);
     }
 
     /** Some writers state another total. */
@@ -212,6 +193,7 @@ final class FooterParser {
 
     private FooterParser walk() throws TException {
         thrift.fields(field -> {
+            hasColumnOrders |= field.id == 7;
             switch (field.id) {
                 case 2 -> {
                     thrift.readListBegin();
@@ -221,7 +203,6 @@ final class FooterParser {
                 case 4 -> thrift.elements(index -> rowGroup());
                 case 5 -> thrift.elements(index -> keyValue());
                 case 6 -> createdBy = thrift.startOfText(LONGEST_KEPT_TEXT);
-                case 7 -> thrift.elements(index -> columnOrder());
                 default -> thrift.skip(field);
             }
         });
@@ -229,15 +210,6 @@ final class FooterParser {
             throw new TException("The footer lacks its schema or its number of rows");
         }
         return this;
-    }
-
-    /** Parquet tells readers to ignore the bounds of an order that they do not know. */
-    private void columnOrder() throws TException {
-        hasColumnOrders = true;
-        thrift.fields(order -> {
-            hasUnknownOrder |= order.id > LAST_KNOWN_ORDER;
-            thrift.skip(order);
-        });
     }
 
     private void children(SchemaElement parent, List<String> parentPath, int levelsAbove, int definedAbove)
@@ -336,8 +308,7 @@ final class FooterParser {
     /** A reader with limits needs a writer's schema only to find {@link #nullDictionaries}. */
     private int keptBytesOf(String key) {
         boolean isArrow = key.equals(ArrowSchema.KEY);
-        boolean isSchema = isArrow || key.equals(SparkSchema.KEY) || key.equals(PandasIndex.KEY);
-        if (limits.equals(Limits.NONE) ? isSchema : isArrow && !ofNulls.isEmpty()) {
+        if (limits.equals(Limits.NONE) ? isArrow || key.equals(SparkSchema.KEY) : isArrow && !ofNulls.isEmpty()) {
             return limits.valueBytes;
         }
         return Origin.KEYS.contains(key) ? LONGEST_KEPT_TEXT : 0;

@@ -22,7 +22,6 @@ public final class ForeignFooter {
     private final Predicate<String> keeps;
     private final ParquetFile.Layout layout;
     private final long rows;
-    private final boolean escapesFolderNames;
 
     private record Stored(StoredScalar scalar, ColumnBounds bounds) {}
 
@@ -37,7 +36,6 @@ public final class ForeignFooter {
             FooterParser footer = FooterParser.parse(file, FooterParser.Limits.NONE, column -> true, this::gather);
             layout = footer.layout();
             rows = footer.rowsInGroups();
-            escapesFolderNames = !footer.createdBy().startsWith("fastparquet");
         } catch (TException e) {
             throw ParquetFile.unreadable(file.name(), e);
         }
@@ -70,11 +68,6 @@ public final class ForeignFooter {
 
     public long rows() {
         return rows;
-    }
-
-    /** False for a writer that puts values into folders' names as they are. */
-    public boolean escapesFolderNames() {
-        return escapesFolderNames;
     }
 
     /** Its columns as their writer meant them. */

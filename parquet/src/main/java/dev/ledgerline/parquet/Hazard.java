@@ -53,8 +53,6 @@ public record Hazard(int column, boolean isPartition, Cause cause, String proble
         FORM(Engine.ICEBERG_FOR_JAVA),
         /** A list that is not marked as one. */
         BARE_LIST(Engine.ICEBERG_FOR_JAVA, Engine.PYICEBERG, Engine.DELTA_RS),
-        /** A list that repeats its element itself, as older writers have it. */
-        TWO_LEVEL_LIST(Engine.ICEBERG_FOR_JAVA),
         /** A stored partition column differs from the committed value. Iceberg for Java skips row groups by it. */
         OTHER_PARTITION(Engine.ICEBERG_FOR_JAVA, Engine.PYICEBERG),
         /** A stored partition column may differ from the committed value. */

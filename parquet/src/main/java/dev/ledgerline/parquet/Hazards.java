@@ -22,7 +22,7 @@ import java.util.function.BiConsumer;
  */
 public final class Hazards {
     /** Rewrites a file with Ledgerline's own reader, which converts each value exactly or refuses it. */
-    public static final String REMEDY = "Copy its rows with 'ledgerline append --replace'.";
+    public static final String REMEDY = "Copy its rows with 'ledgerline append', and remove it.";
 
     /** From these on, Spark's legacy calendar agrees with every other engine's. */
     public static final long FIRST_MODERN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
@@ -59,7 +59,7 @@ public final class Hazards {
             int position = i;
             Field column = table.schema().get(position);
             boolean isPartition = table.partitionBy().contains(column.name());
-            changed.misnaming(null, file, column.physicalName())
+            changed.misnaming(file, column.physicalName())
                     .ifPresent(problem -> found.add(new Hazard(position, isPartition, Cause.SPELLING, problem)));
             inspect(file, origin, column, (cause, problem) -> {
                 // Under another spelling, a partition column merely counts as absent.
@@ -82,9 +82,6 @@ public final class Hazards {
         StoredTypes.formOutsideIceberg(file, column).ifPresent(problem -> found.accept(Cause.FORM, problem));
         if (file.hasBareList(stored)) {
             found.accept(Cause.BARE_LIST, stores + "with a repeated field that is not marked as a list");
-        }
-        if (file.hasTwoLevelList(stored)) {
-            found.accept(Cause.TWO_LEVEL_LIST, stores + "with a list in Parquet's older form of two levels");
         }
         if (stored.leaves().stream().anyMatch(leaf -> leaf.isInLegacyCalendar(origin))) {
             found.accept(

@@ -1,20 +1,17 @@
 package dev.ledgerline.parquet;
 
 import dev.ledgerline.api.schema.DataType.Primitive;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +22,8 @@ public final class HiveFolders {
     private static final Pattern WHOLE_NUMBER = Pattern.compile("0|-?[1-9]\\d{0,17}");
     private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
-    private static final Pattern ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
-
-    /**
-     * One folder's name, decoded.
-     *
-     * @param isText false if it, or what its escapes stand for, is not UTF-8. It is then left as it is, and must give no row a value
-     */
-    public record Folder(String column, @Nullable String value, boolean isText) {}
+    /** One folder's name, decoded. */
+    public record Folder(String column, @Nullable String value) {}
 
     private HiveFolders() {}
 
@@ -49,31 +40,12 @@ public final class HiveFolders {
         for (String step : path.substring(0, path.lastIndexOf('/') + 1).split("/", -1)) {
             int sign = step.indexOf('=');
             if (sign > 0) {
-                folders.add(decode(step.substring(0, sign), step.substring(sign + 1)));
+                String value = step.substring(sign + 1);
+                folders.add(new Folder(
+                        unescape(step.substring(0, sign)), value.equals(NULL_VALUE) ? null : unescape(value)));
             }
         }
         return folders;
-    }
-
-    private static Folder decode(String column, String value) {
-        try {
-            // A name's own bytes that are not UTF-8 have already been replaced.
-            boolean isText = !(column + value).contains("\uFFFD");
-            return new Folder(unescape(column), value.equals(NULL_VALUE) ? null : unescape(value), isText);
-        } catch (CharacterCodingException e) {
-            return new Folder(column, value, false);
-        }
-    }
-
-    /** DuckDB reads this word as null, and wrote it so before 1.5. Spark and Arrow read and write it as text. */
-    public static boolean mayMeanNull(@Nullable String value) {
-        return "NULL".equalsIgnoreCase(value);
-    }
-
-    /** What to tell the user of such a value, as the end of a sentence. */
-    public static String doubtAbout(@Nullable String value) {
-        return "%1$s may stand for null, as DuckDB means it. If so, pass --null %1$s. If it is text, pass --null %2$s."
-                .formatted(value, NULL_VALUE);
     }
 
     /** The type of a new column for these values. Each spells back as it is, so {@code 007} stays apart from {@code 7}. */
@@ -100,14 +72,10 @@ public final class HiveFolders {
     }
 
     /** Unlike in a URL, a plus is itself, and so is a percent sign that starts no escape. */
-    private static String unescape(String text) throws CharacterCodingException {
-        StringBuilder plain = new StringBuilder();
-        Matcher escapes = ESCAPES.matcher(text);
-        while (escapes.find()) {
-            ByteBuffer bytes = ByteBuffer.wrap(HexFormat.of().withPrefix("%").parseHex(escapes.group()));
-            escapes.appendReplacement(plain, "");
-            plain.append(StandardCharsets.UTF_8.newDecoder().decode(bytes));
-        }
-        return escapes.appendTail(plain).toString();
+    private static String unescape(String text) {
+        return text.indexOf('%') < 0
+                ? text
+                : URLDecoder.decode(
+                        text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), StandardCharsets.UTF_8);
     }
 }

@@ -31,8 +31,6 @@ public record ParquetFile(Path path, String name, Layout layout, long rows) {
      * @param meanings what the writer noted of the columns' leaves
      * @param unknownAnnotations the elements from which an annotation was taken that is newer than this reader
      * @param obstacle says which column DuckDB cannot decode, if there is one
-     * @param unstoredIndex the name of a pandas index that is in no column, if there is one
-     * @param orderedCategories the columns whose writer has an order of its own for their values
      */
     public record Layout(
             List<SchemaElement> schema,
@@ -40,18 +38,7 @@ public record ParquetFile(Path path, String name, Layout layout, long rows) {
             boolean doubtsNulls,
             Map<String, List<Meaning>> meanings,
             Set<SchemaElement> unknownAnnotations,
-            @Nullable String obstacle,
-            @Nullable String unstoredIndex,
-            Set<String> orderedCategories) {
-        /** For a user's file, which would lose the values of such an index in a table. */
-        public void requireIndexStored(String name) {
-            if (unstoredIndex != null) {
-                throw LedgerlineException.badRequest(name + " has the pandas index '" + unstoredIndex
-                        + "' only as a range in its footer, so a table would lose its values. Nothing was written."
-                        + " Write the file again with reset_index(), or with to_parquet(index=True).");
-            }
-        }
-
+            @Nullable String obstacle) {
         /** Equal for files that DuckDB can read some columns of together. It finds them by name, in any letter case. */
         public Object likeness(Predicate<String> isRead) {
             Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);

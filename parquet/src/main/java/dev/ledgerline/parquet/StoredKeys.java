@@ -45,7 +45,6 @@ public final class StoredKeys implements KeyReader {
     }
 
     private Store storeAt(String folder) {
-        return folders.computeIfAbsent(
-                folder, place -> Stores.scheduled(SpareFolder.storeAt(place, location, Stores::open), resources));
+        return folders.computeIfAbsent(folder, place -> Stores.scheduled(Stores.open(place), resources));
     }
 }

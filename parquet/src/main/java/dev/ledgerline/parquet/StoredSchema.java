@@ -21,12 +21,10 @@ public final class StoredSchema {
     private final List<StoredColumn> columns = new ArrayList<>();
     private final List<StoredScalar> leaves = new ArrayList<>();
     private final Set<String> withBareLists = new HashSet<>();
-    private final Set<String> withTwoLevelLists = new HashSet<>();
     private final Set<SchemaElement> unknown;
     private final IdentityHashMap<SchemaElement, DataType> narrower = new IdentityHashMap<>();
     private List<Meaning> ofColumn = List.of();
     private boolean sawBareList;
-    private boolean sawTwoLevelList;
 
     /** By Parquet's own types, as engines read a table's files. */
     public StoredSchema(List<SchemaElement> depthFirst) {
@@ -54,15 +52,11 @@ public final class StoredSchema {
         for (int left = elements.next().getNum_children(); left > 0; left--) {
             leaves.clear();
             sawBareList = false;
-            sawTwoLevelList = false;
             SchemaElement column = elements.next();
             ofColumn = meanings.getOrDefault(column.getName(), List.of());
             Field field = field(column);
             if (sawBareList) {
                 withBareLists.add(field.name());
-            }
-            if (sawTwoLevelList) {
-                withTwoLevelLists.add(field.name());
             }
             columns.add(new StoredColumn(columns.size(), field, leaves));
         }
@@ -99,10 +93,6 @@ public final class StoredSchema {
     /** Whether a field in the column is repeated outside any list or map, as Protocol Buffers have it. */
     boolean hasBareList(StoredColumn column) {
         return withBareLists.contains(column.name());
-    }
-
-    boolean hasTwoLevelList(StoredColumn column) {
-        return withTwoLevelLists.contains(column.name());
     }
 
     public static boolean isList(SchemaElement element) {
@@ -150,7 +140,6 @@ public final class StoredSchema {
         LogicalType logical = element.isSetLogicalType() ? element.getLogicalType() : new LogicalType();
         if (isList(element)) {
             SchemaElement entry = elements.next();
-            sawTwoLevelList |= !wrapsElement(entry);
             return new DataType.Array(wrapsElement(entry) ? field().type() : type(entry), true);
         }
         if (isMap(element)) {

@@ -101,8 +101,7 @@ public enum StructLists {
         return isMap ? node.mapMembers() : List.of();
     }
 
-    /** Whether the chunk has one of these definition levels, or pages that cannot be read. */
-    static boolean mayHave(Pages pages, StoredChunk chunk, BitSet levels) {
+    private static boolean mayHave(Pages pages, StoredChunk chunk, BitSet levels) {
         int width = Integer.SIZE - Integer.numberOfLeadingZeros(chunk.definedLevel());
         try {
             return !pages.allMatch(chunk, Set.of(), page -> {

@@ -33,11 +33,6 @@ public final class Rows {
         return new Append(client, table, options).copy(files);
     }
 
-    /** Writes the rows of some of the table's files anew, and removes those files in the same commit. */
-    public AppendReport replace(String table, List<Path> files, AppendOptions options) {
-        return new Append(client, table, options).replace(files);
-    }
-
     /**
      * Commits Parquet files that lie under the table's folder, given as local paths or S3 URLs, without copying them.
      */

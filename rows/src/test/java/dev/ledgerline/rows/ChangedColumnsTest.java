@@ -17,7 +17,6 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.Plan;
 import dev.ledgerline.client.TableClient;
-import dev.ledgerline.parquet.FileKeys;
 import dev.ledgerline.parquet.StoredFooter;
 import dev.ledgerline.parquet.StoredSchema;
 import dev.ledgerline.rows.append.AppendOptions;
@@ -169,16 +168,6 @@ class ChangedColumnsTest {
                 .singleElement()
                 .asString()
                 .contains("files hold as 'a'");
-    }
-
-    @Test
-    void aMisnamedKeyColumnGetsNoEmptySetOfKeys() {
-        alter(renaming("id", "parcel"));
-        Path misnamed = Path.of(cluster.putParquet("t", "own.parquet", "SELECT 4 AS parcel"));
-        Path lacking = Path.of(cluster.putParquet("t", "other.parquet", "SELECT 'x' AS a"));
-
-        assertThat(FileKeys.of(misnamed, table.describe().definition())).isEmpty();
-        assertThat(FileKeys.of(lacking, table.describe().definition())).containsOnlyKeys("parcel");
     }
 
     @Test

@@ -11,9 +11,7 @@ import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
-import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.store.Store;
-import dev.ledgerline.core.table.TableFixture;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.rows.source.TextOptions;
@@ -178,21 +176,6 @@ class DamagedFilesTest {
         assertThatThrownBy(() -> cluster.select("FROM t")).hasMessageContaining("a.parquet is damaged");
         assertThatThrownBy(() -> cluster.rows.append("t", List.of(copy), AppendOptions.DEFAULTS))
                 .hasMessageContaining(copy + " is damaged");
-    }
-
-    @Test
-    void noChecksumIsStatedUnaskedWhileRelease040CanWriteTheTable() throws IOException {
-        TableFixture.markAsOld(
-                Stores.open(Files.createDirectory(folder.resolve("store")).toString()));
-        cluster = new TestCluster(folder);
-        TableClient table = cluster.client.create("t", table("id long"));
-
-        cluster.rows.register(
-                "t", List.of(cluster.putParquet("t", "a.parquet", "SELECT 1::BIGINT AS id")), AppendOptions.DEFAULTS);
-
-        assertThat(table.describe().defersChecksums()).isTrue();
-        table.commit(Actions.of(List.of(DataFile.of("asked", 1).withCrc32c(7L)), List.of()));
-        assertThat(table.describe().defersChecksums()).isFalse();
     }
 
     @ParameterizedTest

@@ -34,7 +34,7 @@ class EraseCommandTest {
         String backups = folder.resolve("backups").toString();
         String tokens = Files.writeString(
                         folder.resolve("tokens"),
-                        "admin token-that-may-admin\nadmin token-of-one-team name=team tables=t\nwrite token-that-may-write\n")
+                        "admin token-that-may-admin\nadmin token-of-one-team tables=t\nwrite token-that-may-write\n")
                 .toString();
         String rows = Files.writeString(folder.resolve("rows.csv"), "id,email\n1," + SECRET + "\n2,b\n")
                 .toString();
@@ -64,7 +64,6 @@ class EraseCommandTest {
             String told = product.output("erase", "t", "--where", WHERE, "--workers-only");
 
             assertThat(told).contains("Erased 1 row.", "Backups").doesNotContain(first.url());
-            assertThat(product.output("history", "t")).contains("(token team)");
             assertThat(Traces.in(store, SECRET)).isEmpty();
             assertThat(Traces.in(backups, SECRET)).isNotEmpty();
             assertThat(product.output("backup", "t", "--to", backups, "--drop-earlier"))

@@ -83,43 +83,6 @@ class FoldedEventsTest {
         assertThat(cluster.select("FROM t")).isEqualTo(cluster.select("FROM cut"));
     }
 
-    @Test
-    void aKeyThatTheTableHasTwiceEndsAsIfEachEventWereMergedByItself() {
-        Random random = new Random(Long.getLong("seed", 1));
-        StringBuilder rows = new StringBuilder("id,seen,hub,kg\n");
-        for (int row = 0; row < 250; row++) {
-            rows.append("%s,%s,H,%s\n".formatted(row % 100, random.nextInt(4), row));
-        }
-        for (String table : List.of("t", "cut")) {
-            create(table, false);
-            cluster.append(table, rows.toString());
-        }
-        List<String> feed = new ArrayList<>();
-        for (int seen = 1; seen <= 5; seen++) {
-            List<String> events = new ArrayList<>();
-            for (int id = 0; id < 100; id++) {
-                events.add(event(random, id, seen));
-            }
-            merge("cut", String.join("\n", events), FEED, RewriteOptions.DEFAULTS);
-            feed.addAll(events);
-        }
-
-        merge(String.join("\n", feed), FEED);
-
-        assertThat(cluster.select("FROM t")).isEqualTo(cluster.select("FROM cut"));
-    }
-
-    @Test
-    void aKeyThatSeveralTasksHaveIsNotInsertedByEach() {
-        createWithTwoRows();
-        cluster.append("t", "id,seen,hub\n1,5,O\n");
-        String feed = "{'id':1,'seen':6,'op':'d'} {'id':1,'seen':7,'hub':'H'}";
-
-        assertThatThrownBy(() -> merge("t", feed, FEED, new RewriteOptions(false, 2, false, null)))
-                .hasMessageContaining("has that key several times");
-        assertThat(rows()).hasSize(3);
-    }
-
     private static String event(Random random, int id, int seen) {
         StringBuilder event = new StringBuilder("{'id':%s,'seen':%s,'hub':'%s','op':'%s'"
                 .formatted(id, seen, random.nextBoolean() ? "H" : "O", random.nextInt(5) == 0 ? "d" : "u"));

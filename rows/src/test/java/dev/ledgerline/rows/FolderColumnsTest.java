@@ -146,34 +146,6 @@ class FolderColumnsTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"100%acrylic", "Z%FCrich", "%C3"})
-    void aNameWhoseEscapesAreNotUtf8GivesNoRowAValue(String name) throws IOException {
-        cluster.client.create("t", table("id long; hub string", "hub"));
-        String path = "hub=" + name + "/p.parquet";
-
-        assertThatThrownBy(() -> append(List.of(save(path, "1 AS id")), UNSAID)).hasMessageContaining("not UTF-8");
-        List<String> stored = List.of(cluster.putParquet("t", path, "SELECT 1::BIGINT AS id"));
-        assertThatThrownBy(() -> cluster.rows.register("t", stored, AppendOptions.DEFAULTS))
-                .hasMessageContaining("in doubt");
-
-        append(List.of(save("run=" + name + "/hub=100%cotton%25/p.csv", "2 AS id")), UNSAID);
-        assertThat(cluster.select("FROM t")).containsExactly("(2, 100%cotton%)");
-    }
-
-    @Test
-    void theWordNullIsRefusedUntilAnOptionSaysWhatItMeans() throws IOException {
-        List<Path> files = List.of(save("dock=7/p.parquet", "1 AS id"), save("dock=NULL/p.parquet", "2 AS id"));
-
-        assertThatThrownBy(() -> append(files, UNSAID)).hasMessageContaining("--null NULL");
-        append(files, new TextOptions(null, null, false, "NULL"));
-        cluster.rows.append("texts", files, options(new TextOptions(null, null, false, "__HIVE_DEFAULT_PARTITION__")));
-
-        assertThat(cluster.client.table("t").describe().schema()).isEqualTo(Schemas.fields("id long; dock long"));
-        assertThat(cluster.select("SELECT id FROM t WHERE dock IS NULL")).containsExactly("(2,)");
-        assertThat(cluster.select("SELECT id FROM texts WHERE dock = 'NULL'")).containsExactly("(2,)");
-    }
-
     private Path save(String path, String row) throws IOException {
         Path file = folder.resolve("in").resolve(path);
         Files.createDirectories(file.getParent());

@@ -1,17 +1,13 @@
 package dev.ledgerline.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.rows.append.AppendOptions;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.query.Query;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
@@ -51,23 +47,6 @@ class JoinKeysTest {
                             + " AS n FROM range(" + file + ", 60, 12)");
         }
         append("ids", "FROM (VALUES (13, 1), (26, 2), (26, 2), (NULL, 1), (27, 9)) v(id, rank)");
-        cluster.client.create(
-                "slots",
-                Schemas.table("slot timestamp_ntz; price decimal(10,2); raw binary; n long")
-                        .withKeyColumns(List.of("raw", "n")));
-        cluster.client.create(
-                "prices",
-                TableDefinition.of(
-                        Schemas.fields("price decimal(10,2); slot timestamp_ntz"), List.of("price", "slot")));
-        model.execute(
-                "CREATE TABLE slots (slot TIMESTAMP, price DECIMAL(10, 2), raw BLOB, n BIGINT); CREATE TABLE prices (price DECIMAL(10, 2), slot TIMESTAMP)");
-        for (int day = 1; day <= 4; day++) {
-            append(
-                    "slots",
-                    "SELECT TIMESTAMP '2026-12-0%1$s' AS slot, %1$s::DECIMAL(10, 2) AS price, from_hex('5c2700ff4%1$s') AS raw, %1$s AS n"
-                            .formatted(day));
-            append("prices", "SELECT %1$s::DECIMAL(10, 2) AS price, TIMESTAMP '2026-12-0%1$s' AS slot".formatted(day));
-        }
         Files.writeString(folder.resolve("two.csv"), "id,code\n13,c13\n26,c26\n");
         model.execute("COPY (FROM '%1$s/two.csv') TO '%1$s/two.parquet'".formatted(folder));
     }
@@ -136,12 +115,7 @@ class JoinKeysTest {
                 "SELECT count(*) FROM events JOIN (FROM range(40) ORDER BY random() LIMIT 5) ON id = range",
                 "WITH w AS (FROM range(40) ORDER BY random() LIMIT 5)"
                         + " SELECT count(*) FROM events WHERE id IN (FROM w) AND id + 0 IN (FROM w)",
-                "SELECT (SELECT count(*) FROM events JOIN ids USING (id))",
-                "FROM prices JOIN (VALUES (DATE '2026-12-02'), ('2026-12-03')) v(slot) USING (slot) WHERE slot < '2026-12-03 12:00:00'",
-                "FROM events JOIN (VALUES ('41'), ('5')) v(id) USING (id) WHERE id BETWEEN '40' AND '200'",
-                "FROM (VALUES (13)) a(id) JOIN (VALUES ('013')) b(id) USING (id) JOIN events ON code = 'c' || a.id JOIN (VALUES ('13')) c(id) USING (id)",
-                "SELECT count(*) < 9 FROM events JOIN (SELECT range AS k FROM range(60)) ON id = k WHERE k < 10 USING SAMPLE 10 ROWS (reservoir, 1)",
-                "FROM prices WHERE price IN (SELECT unnest([2, 99999999999999999999999999999999999999]::DECIMAL(38, 0)[]))"
+                "SELECT (SELECT count(*) FROM events JOIN ids USING (id))"
             })
     void readingASideEarlyChangesNoAnswer(String sql) {
         filesReadForRightAnswer(sql);
@@ -168,49 +142,6 @@ class JoinKeysTest {
                                     using ? "USING (id)" : "ON c.id = b.id AND " + pick(random, filters.subList(0, 5)),
                                     pick(random, filters)));
         }
-    }
-
-    @Test
-    void joinsOfColumnsOfOtherTypesGiveTheRowsThatPlainTablesDo() {
-        Random random = new Random(Long.getLong("seed", 1));
-        List<String> small = List.of(
-                "(VALUES ('13'), ('5'), ('026'), ('41')) %s(id)",
-                "(VALUES (13.0), (41.0), (5.5), (26.0)) %s(id)", "(VALUES (13::TINYINT), (5), (41), (26)) %s(id)");
-        List<String> filters = List.of(
-                "id BETWEEN '2' AND '45'", "id::VARCHAR LIKE '_3'", "id::VARCHAR = '26'", "length(id::VARCHAR) = 2");
-        List<String> kinds = List.of("", "", "LEFT", "SEMI", "RIGHT");
-        for (int i = 0; i < Integer.getInteger("queries", 20); i++) {
-            List<String> tables = new ArrayList<>(List.of(
-                    "events",
-                    pick(random, small).formatted("b"),
-                    pick(random, small).formatted("c")));
-            Collections.swap(tables, 0, Math.max(0, random.nextInt(4) - 1));
-            filesReadForRightAnswer("SELECT id FROM %s %s JOIN %s USING (id) %s JOIN %s USING (id) WHERE %s"
-                    .formatted(
-                            tables.get(0),
-                            pick(random, kinds),
-                            tables.get(1),
-                            pick(random, kinds),
-                            tables.get(2),
-                            pick(random, filters)));
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "FROM slots JOIN (SELECT from_hex('5c2700ff42') AS raw) USING (raw)",
-                "FROM slots WHERE raw = from_hex('5c2700ff42')"
-            })
-    void aBinaryKeyRulesFilesOut(String sql) {
-        assertThat(cluster.readsFor(sql, Schemas.rows(model, sql)).get(0).files())
-                .isOne();
-    }
-
-    @Test
-    void aFailureBesideASideThatWasReadEarlyNamesItsCause() {
-        assertThatThrownBy(() -> cluster.select("SELECT code::INTEGER FROM events WHERE id IN (SELECT id FROM ids)"))
-                .hasMessageContaining("Could not convert string 'c");
     }
 
     private static String pick(Random random, List<String> choices) {

@@ -15,7 +15,6 @@ import dev.ledgerline.rows.rewrite.OptimizeReport;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -42,16 +41,6 @@ class OptimizeTest {
     void createTheTable(@TempDir Path folder) {
         cluster = new TestCluster(folder);
         table = cluster.client.create("t", Schemas.table("id long"));
-    }
-
-    @Test
-    void aFileBehindALinkOutOfTheFolderIsNotPacked(@TempDir Path outside) throws IOException {
-        addFiles(0, 2);
-        Path file = Path.of(table.describe().location(), cluster.livePaths("t").get(0));
-        Files.createSymbolicLink(file, Files.move(file, outside.resolve("others.parquet")));
-
-        assertThatThrownBy(() -> optimizeBehind(call -> call.forward())).hasMessageContaining("symbolic link");
-        assertThat(cluster.livePaths("t")).hasSize(2);
     }
 
     @Test

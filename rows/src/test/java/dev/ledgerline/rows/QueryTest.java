@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
@@ -15,11 +14,8 @@ import dev.ledgerline.rows.query.OutputFormat;
 import dev.ledgerline.rows.query.Query;
 import dev.ledgerline.rows.rewrite.RewriteOptions;
 import dev.ledgerline.rows.source.TextOptions;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.io.StringWriter;
 import java.io.Writer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -65,51 +61,6 @@ class QueryTest {
             model.execute("INSERT INTO t " + rows);
             cluster.rows.append("t", List.of(AwkwardRows.saveParquet(model, rows)), AppendOptions.DEFAULTS);
         }
-    }
-
-    @Test
-    void aParquetFileHoldsTheResultExactlyOrIsRefused(@TempDir Path folder) throws IOException {
-        for (String value : List.of(
-                "to_microseconds(750)",
-                "[{'a': to_microseconds(1999)}]",
-                "-to_seconds(1)",
-                "(to_microseconds(750), 2)",
-                "TIMETZ '08:00:00+02'")) {
-            try (Query query = cluster.rows.query("SELECT " + value + " AS took", At.newest())) {
-                assertThatThrownBy(() -> query.writeParquet(OutputStream.nullOutputStream()))
-                        .as(value)
-                        .hasMessageContaining("cannot hold the values of 'took'");
-            }
-        }
-        String sql = "SELECT id, [to_milliseconds(id) + to_days(3)] AS took FROM t ORDER BY id DESC";
-        try (Query query = cluster.rows.query(sql, At.newest());
-                OutputStream out = Files.newOutputStream(folder.resolve("took.parquet"))) {
-            query.writeParquet(out);
-        }
-        String spelled = "SELECT took::VARCHAR FROM (%s)";
-        assertThat(model.list(spelled.formatted("FROM '" + folder + "/took.parquet'"), row -> row.getString(1)))
-                .isEqualTo(model.list(spelled.formatted(sql), row -> row.getString(1)));
-    }
-
-    @Test
-    void aParquetFileHoldsDurationsOfMoreThanADay(@TempDir Path folder) throws IOException {
-        String sql = "SELECT to_hours(36) AS a, [to_hours(2000)] AS b, (INTERVAL 1 DAY, 2) AS c";
-        try (Query query = cluster.rows.query(sql, At.newest());
-                OutputStream out = Files.newOutputStream(folder.resolve("took.parquet"))) {
-            query.writeParquet(out);
-        }
-        assertThat(model.list(
-                        "SELECT concat_ws(' / ', a, b[1]) FROM '" + folder + "/took.parquet'", row -> row.getString(1)))
-                .containsExactly("1 day 12:00:00 / 83 days 08:00:00");
-    }
-
-    @Test
-    void aMissingTableOfANamespaceIsNotFound() {
-        for (String name : List.of("finance.orders", "\"finance.orders\"", "eu.finance.orders")) {
-            assertThatThrownBy(() -> cluster.select("FROM " + name))
-                    .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
-        }
-        assertThatThrownBy(() -> cluster.select("FROM 'missing.csv'")).hasMessageContaining("No files found");
     }
 
     @Test

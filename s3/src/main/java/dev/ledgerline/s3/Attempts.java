@@ -19,7 +19,6 @@ import java.util.function.ToLongFunction;
 import org.apache.hc.core5.http.NoHttpResponseException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.awscore.internal.AwsErrorCode;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -271,7 +270,7 @@ final class Attempts {
     }
 
     /**
-     * All that the SDK would repeat, and more. 409 is S3's answer to conditional writes that overlap in time, and decides nothing. Nor does a body damaged on its
+     * 409 is S3's answer to conditional writes that overlap in time, and decides nothing. Nor does a body damaged on its
      * way, or a refusal that was cut off before its code.
      */
     static boolean mayPass(RuntimeException failure) {
@@ -284,7 +283,7 @@ final class Attempts {
                             && Refusals.codeOf(refusal).isEmpty())
                     || isThrottling(refusal)
                     || refusal.isClockSkewException()
-                    || AwsErrorCode.isRetryableErrorCode(Refusals.codeOf(refusal))
+                    || Bucket.hasCode(refusal, "RequestTimeout")
                     || Bucket.hasCode(refusal, "IncompleteBody")
                     || Bucket.hasCode(refusal, "BadDigest")
                     || Bucket.hasCode(refusal, "XAmzContentSHA256Mismatch");

@@ -70,13 +70,18 @@ final class BatchDelete {
     }
 
     private static S3Exception asRefusal(S3Error error) {
+        int status =
+                switch (String.valueOf(error.code())) {
+                    case "AccessDenied", "InvalidRequest" -> 403;
+                    case "SlowDown" -> 503;
+                    default -> 500;
+                };
         return (S3Exception) S3Exception.builder()
-                .statusCode(LateErrors.statusOf(error.code()))
+                .statusCode(status)
                 .awsErrorDetails(AwsErrorDetails.builder()
                         .errorCode(error.code())
-                        .errorMessage(error.message())
+                        .errorMessage(error.toString())
                         .build())
-                .message(error.toString())
                 .build();
     }
 }

@@ -8,7 +8,6 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.Store.Dated;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.s3.DirectCalls.Call;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -20,7 +19,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -32,7 +32,6 @@ import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.CopyObjectResult;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
@@ -55,17 +54,17 @@ final class Bucket {
     private static final long LARGEST_PUT_BYTES = 5_000_000_000L;
     private static final int BYTES_PER_KEY = 400;
 
+    /** A server that writes so many in a row in its own way is left to the SDK, or each would be asked for twice. */
+    private static final int MOST_UNUSUAL_LISTINGS = 8;
+
     /** User metadata that tells one call's write from another's, even when their bytes are equal. */
     private static final String WRITE_TOKEN = "ledgerline-write";
 
     /** User metadata with the ETag of a copy's original. */
     private static final String COPY_OF = "ledgerline-copy-of";
 
-    /** The ETag of no object that {@link #tryOut} writes. */
-    private static final String OTHER_TAG = "\"" + "0".repeat(32) + "\"";
-
-    /** The statuses of a server that lacks a kind of request, or does not allow this one. */
-    private static final Set<Integer> UNABLE = Set.of(400, 403, 405, 501);
+    /** The statuses of a server that lacks copies, or does not allow this one. */
+    private static final Set<Integer> NO_COPIES = Set.of(400, 403, 405, 501);
 
     /**
      * @param marked whether a delete marker was added or removed
@@ -78,26 +77,16 @@ final class Bucket {
         }
     }
 
-    /**
-     * What {@link #tryOut} has found.
-     *
-     * @param heedsDeleteConditions whether a delete that names another ETag leaves an object alone
-     * @param stagesCreates whether contested keys are created by a {@link StagedPut}
-     */
-    private record Ways(boolean heedsDeleteConditions, boolean stagesCreates) {
-        /** No write takes a way that the check of the store has not raced. */
-        static final Ways UNTRIED = new Ways(false, false);
-    }
-
     private final DirectCalls direct;
     private final S3Client client;
     private final String name;
     private final StagedPut staged;
     private final RequestBudget budget;
+    private final AtomicInteger unusualListings = new AtomicInteger();
     private volatile boolean hasGivenVersion;
 
-    private volatile boolean isAmazon;
-    private volatile Ways ways = Ways.UNTRIED;
+    /** Set once, so that no write takes a way which the check of the store, that makes the first writes, has not tried. */
+    private final AtomicReference<@Nullable ServerKind> server = new AtomicReference<>();
 
     Bucket(S3Client client, String name, Platform platform) {
         this(client, name, new RequestBudget(platform));
@@ -119,46 +108,23 @@ final class Bucket {
         return hasGivenVersion;
     }
 
-    /** Whether the server has been shown to compare the ETag that a delete names. */
-    boolean heedsDeleteConditions() {
-        return ways.heedsDeleteConditions;
+    /** Whether a write has shown the server to be one that ignores the conditions of a delete. */
+    boolean ignoresDeleteConditions() {
+        return isMinio();
     }
 
     /** Amazon's buckets have no quota, except those on an Outpost, whose aliases end alike. */
     boolean canFill() {
-        return !isAmazon || name.endsWith("--op-s3");
+        return server.get() != ServerKind.AMAZON || name.endsWith("--op-s3");
     }
 
-    /**
-     * As {@link Store#tryOut}. A proxy can hide whose server this is. One that ignores a delete's condition may be MinIO, so it
-     * gets staged creates too, provided that it heeds their condition.
-     */
-    void tryOut(String key) {
-        Supplier<InputStream> content = () -> new ByteArrayInputStream(new byte[1]);
-        putIfAbsent(key, 1, content);
-        ObjectIdentifier other =
-                ObjectIdentifier.builder().key(key).eTag(OTHER_TAG).build();
-        if (unlessUnable(() -> {
-            deleteAll(List.of(other), null);
-            return sizeByFirstByte(key) >= 0;
-        })) {
-            ways = new Ways(true, false);
-        } else {
-            putIfAbsent(key, 1, content);
-            ways = new Ways(false, unlessUnable(() -> !putIfAbsent(key, 1, content, creating(key, 1), true)));
-        }
+    private boolean isMinio() {
+        return server.get() == ServerKind.MINIO;
     }
 
-    /** False too if the server does not take such a request. */
-    private static boolean unlessUnable(BooleanSupplier trial) {
-        try {
-            return trial.getAsBoolean();
-        } catch (StoreException failure) {
-            if (failure.getCause() instanceof S3Exception refusal && UNABLE.contains(refusal.statusCode())) {
-                return false;
-            }
-            throw failure;
-        }
+    /** @param reply one that decided a conditional PUT */
+    private void learnFrom(SdkHttpResponse reply) {
+        server.compareAndSet(null, ServerKind.of(reply));
     }
 
     /** The cheapest that a process with rights to {@code prefix} can get. */
@@ -173,17 +139,19 @@ final class Bucket {
                 .findFirst();
     }
 
-    /** Null if the server heeds the conditions of a delete. The keys are paid for first, so that it is fresh. */
+    /** Null unless the server ignores the conditions of a delete. The keys are paid for first, so that it is fresh. */
     @Nullable
     ExpiringSignature signatureToDelete(List<String> keys) {
-        if (keys.isEmpty() || heedsDeleteConditions()) {
+        if (keys.isEmpty() || (server.get() != null && !isMinio())) {
             return null;
         }
-        budget.deletes().await(keys.size());
+        budget.deletes().await(isMinio() ? keys.size() : 0);
         String key = keys.get(0);
-        OptionalLong now = dateOf(anyReply(key.substring(0, key.lastIndexOf('/') + 1)));
-        // A server that tells no time still compares the signature's with its own.
-        return new ExpiringSignature(now.isPresent() ? Instant.ofEpochMilli(now.getAsLong()) : Instant.now());
+        SdkHttpResponse reply = anyReply(key.substring(0, key.lastIndexOf('/') + 1));
+        OptionalLong now = dateOf(reply);
+        return ServerKind.of(reply) == ServerKind.MINIO && now.isPresent()
+                ? new ExpiringSignature(Instant.ofEpochMilli(now.getAsLong()))
+                : null;
     }
 
     String location() {
@@ -213,7 +181,7 @@ final class Bucket {
 
     /** Like {@link #putIfAbsent}, for a key that others may want while this process is frozen amid its request. */
     boolean contend(String key, long length, Supplier<InputStream> content) {
-        boolean isStaged = ways.stagesCreates;
+        boolean isStaged = isMinio();
         try {
             return putIfAbsent(key, length, content, creating(key, length), isStaged);
         } catch (StoreException failure) {
@@ -228,6 +196,7 @@ final class Bucket {
         Call call = new Call(
                 SdkHttpMethod.PUT,
                 key,
+                Map.of(),
                 Map.of("Content-Length", Long.toString(length), "Content-MD5", md5),
                 body.contentStreamProvider());
         noteVersionIn(new Attempts("write", location(key), length)
@@ -264,25 +233,21 @@ final class Bucket {
                 .run(
                         timeout -> {
                             try {
-                                CopyObjectResult made = client.copyObject(copy -> copy.sourceBucket(fromBucket)
-                                                .sourceKey(original.name())
-                                                .copySourceIfMatch(tag)
-                                                .destinationBucket(name)
-                                                .destinationKey(key)
-                                                .metadataDirective(MetadataDirective.REPLACE)
-                                                .metadata(notes)
-                                                // The original's tags may be what a rule expires it by.
-                                                .taggingDirective(TaggingDirective.REPLACE)
-                                                .overrideConfiguration(timeout))
-                                        .copyObjectResult();
-                                if (made == null || made.eTag() == null) {
-                                    throw SdkClientException.create("The reply to a copy names no object.");
-                                }
+                                client.copyObject(copy -> copy.sourceBucket(fromBucket)
+                                        .sourceKey(original.name())
+                                        .copySourceIfMatch(tag)
+                                        .destinationBucket(name)
+                                        .destinationKey(key)
+                                        .metadataDirective(MetadataDirective.REPLACE)
+                                        .metadata(notes)
+                                        // The original's tags may be what a rule expires it by.
+                                        .taggingDirective(TaggingDirective.REPLACE)
+                                        .overrideConfiguration(timeout));
                                 return Store.Copy.MADE;
                             } catch (S3Exception refusal) {
                                 if (refusal.statusCode() == 412 || hasCode(refusal, "NoSuchKey")) {
                                     return Store.Copy.GONE;
-                                } else if (UNABLE.contains(refusal.statusCode())) {
+                                } else if (NO_COPIES.contains(refusal.statusCode())) {
                                     return Store.Copy.UNABLE;
                                 }
                                 throw refusal;
@@ -339,13 +304,14 @@ final class Bucket {
                                 .metadata(Map.of(WRITE_TOKEN, token))
                                 .overrideConfiguration(timeout),
                         body);
-                isAmazon = reply.sdkHttpResponse().matchingHeaders("Server").contains("AmazonS3");
+                learnFrom(reply.sdkHttpResponse());
                 noteVersionIn(reply);
                 return true;
             } catch (S3Exception refusal) {
                 if (refusal.statusCode() != 412) {
                     throw refusal;
                 }
+                learnFrom(refusal.awsErrorDetails().sdkHttpResponse());
                 return attempts.isRetry() && token.equals(tokenOf(key));
             }
         };
@@ -396,7 +362,7 @@ final class Bucket {
 
     /** -1 if there is no such object. */
     long size(String key) {
-        Call call = new Call(SdkHttpMethod.HEAD, key, Map.of(), null);
+        Call call = new Call(SdkHttpMethod.HEAD, key, Map.of(), Map.of(), null);
         return reading("read", key, 0).run(timeout -> {
             long size = direct.send(call, timeout, (reply, none) -> sizeIn(reply), settings -> headOnce(key, settings)
                     .map(HeadObjectResponse::contentLength)
@@ -463,8 +429,20 @@ final class Bucket {
     }
 
     private ListingPage listOnce(ListingPage.Query query, AwsRequestOverrideConfiguration timeout) {
-        return ListingPage.of(
-                client.listObjectsV2(list -> query.fill(list.bucket(name).overrideConfiguration(timeout))));
+        Function<AwsRequestOverrideConfiguration, ListingPage> bySdk = settings -> ListingPage.of(
+                client.listObjectsV2(list -> query.fill(list.bucket(name).overrideConfiguration(settings))));
+        if (unusualListings.get() >= MOST_UNUSUAL_LISTINGS) {
+            return bySdk.apply(timeout);
+        }
+        DirectCalls.Reader<ListingPage> usual = (reply, body) -> {
+            if (reply.statusCode() != 200) {
+                return null;
+            }
+            ListingPage page = ListingPage.ofUsual(reply, body);
+            unusualListings.updateAndGet(inRow -> page == null ? inRow + 1 : 0);
+            return page;
+        };
+        return direct.send(new Call(SdkHttpMethod.GET, "", query.parameters(), Map.of(), null), timeout, usual, bySdk);
     }
 
     /** The versions and delete markers after a key, or after one version of it. */
@@ -534,7 +512,7 @@ final class Bucket {
     /** A 404 for a missing bucket, or from something that is no S3 server, must not pass for an absent object. */
     private <T> Function<AwsRequestOverrideConfiguration, Optional<T>> read(
             String key, @Nullable String range, Body.ReplyReader<T> reader) {
-        Call call = new Call(SdkHttpMethod.GET, key, range == null ? Map.of() : Map.of("Range", range), null);
+        Call call = new Call(SdkHttpMethod.GET, key, Map.of(), range == null ? Map.of() : Map.of("Range", range), null);
         DirectCalls.Reader<Optional<T>> usual = (reply, stream) -> switch (reply.statusCode()) {
             case 200, 206 -> Optional.of(reader.read(reply, stream));
             case 404 -> DirectCalls.codeIn(stream).equals("NoSuchKey") ? Optional.empty() : null;

@@ -77,7 +77,7 @@ final class Deletions {
         return settled;
     }
 
-    /** Names each object by its versions, or else by its ETag, which Amazon compares. Where that is not shown, the delete expires. */
+    /** Names each object by its versions, or else by its ETag, which Amazon compares. MinIO ignores it, so there the delete expires. */
     Deletion prepare(List<Dated> objects) {
         if (!objects.isEmpty() && keepsVersions()) {
             return prepareVersions(objects);
@@ -128,7 +128,7 @@ final class Deletions {
     }
 
     Duration expireAfter() {
-        return bucket.heedsDeleteConditions() || keepsVersions() ? Duration.ZERO : ExpiringSignature.LASTS;
+        return bucket.ignoresDeleteConditions() && !keepsVersions() ? ExpiringSignature.LASTS : Duration.ZERO;
     }
 
     boolean keepsVersions() {

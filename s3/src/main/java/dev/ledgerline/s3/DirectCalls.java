@@ -39,12 +39,22 @@ final class DirectCalls {
     private static final int LONGEST_REFUSAL_BYTES = 8 << 10;
     private static final Pattern CODE = Pattern.compile("<Code>([^<]*)</Code>");
 
-    /** @param body gives the same bytes every time */
+    /**
+     * @param key empty for a request about the bucket
+     * @param body gives the same bytes every time
+     */
     record Call(
             SdkHttpMethod method,
             String key,
+            Map<String, String> query,
             Map<String, String> headers,
-            @Nullable ContentStreamProvider body) {}
+            @Nullable ContentStreamProvider body) {
+        private Kind kind() {
+            return new Kind(method, key.isEmpty());
+        }
+    }
+
+    private record Kind(SdkHttpMethod method, boolean isAboutBucket) {}
 
     interface Reader<T> {
         /** Null for a reply that it does not know. */
@@ -68,7 +78,7 @@ final class DirectCalls {
         }
     }
 
-    private final Cache<SdkHttpMethod, Known> known = Caffeine.newBuilder()
+    private final Cache<Kind, Known> known = Caffeine.newBuilder()
             .expireAfterWrite(PRECEDENT_LASTS)
             .executor(Runnable::run)
             .build();
@@ -78,13 +88,13 @@ final class DirectCalls {
         this.timer = timer;
     }
 
-    /** @param bySdk makes the same request. All of one method differ only in what a {@link Call} says */
+    /** @param bySdk makes the same request. All of one {@link Kind} differ only in what a {@link Call} says */
     <T> T send(
             Call call,
             AwsRequestOverrideConfiguration timeout,
             Reader<T> reader,
             Function<AwsRequestOverrideConfiguration, T> bySdk) {
-        Known like = Thread.currentThread().isInterrupted() ? null : known.getIfPresent(call.method);
+        Known like = Thread.currentThread().isInterrupted() ? null : known.getIfPresent(call.kind());
         T answer = like == null
                 ? null
                 : send(like, call, timeout.apiCallAttemptTimeout().orElseThrow(), reader);
@@ -95,7 +105,7 @@ final class DirectCalls {
         answer = bySdk.apply(timeout.toBuilder()
                 .putExecutionAttribute(Precedent.KEEPER, new Precedent.Keeper(call.key, sent::add))
                 .build());
-        sent.forEach(accepted -> known.put(call.method, new Known(accepted)));
+        sent.forEach(accepted -> known.put(call.kind(), new Known(accepted)));
         return answer;
     }
 
@@ -108,7 +118,7 @@ final class DirectCalls {
             try (InputStream body = reply.responseBody().orElseGet(AbortableInputStream::createEmpty)) {
                 T answer = reader.read(head, body);
                 if (answer == null) {
-                    known.invalidate(call.method);
+                    known.invalidate(call.kind());
                     throwIfUnavailable(head, body);
                 }
                 return answer;

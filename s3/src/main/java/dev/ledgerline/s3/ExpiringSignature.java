@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.http.auth.aws.scheme.AwsV4AuthScheme;
@@ -31,12 +30,11 @@ record ExpiringSignature(Instant from) {
     /** Long enough for a check and a delete. The first table of a store waits as long. */
     static final Duration LASTS = Duration.ofSeconds(4);
 
-    private static final Pattern EXPIRED = Pattern.compile("(?i)(request|url) has expired");
     private static final SignerProperty<Instant> FROM = SignerProperty.create(ExpiringSignature.class, "From");
 
-    /** The code is that of any other denial, and servers word it in their own ways. */
+    /** The code is that of any other denial. */
     static boolean hasExpired(@Nullable String refusal) {
-        return refusal != null && EXPIRED.matcher(refusal).find();
+        return refusal != null && refusal.contains("Request has expired");
     }
 
     /** For a client that has the {@link Scheme}. */

@@ -62,11 +62,14 @@ record Precedent(SdkHttpClient http, SdkHttpRequest common, SelectedAuthScheme<?
             SdkHttpClient http, SdkHttpRequest sent, String key, ExecutionAttributes call) {
         String path = sent.encodedPath();
         String ownPath = SdkHttpUtils.urlEncodeIgnoreSlashes(key);
-        if (!path.endsWith("/" + ownPath)) {
+        if (!key.isEmpty() && !path.endsWith("/" + ownPath)) {
             return Optional.empty();
         }
         SdkHttpRequest.Builder common =
                 sent.toBuilder().encodedPath(path.substring(0, path.length() - ownPath.length()));
+        if (key.isEmpty()) {
+            common.clearQueryParameters();
+        }
         OWN_HEADERS.forEach(common::removeHeader);
         return sent.firstMatchingHeader("X-Amz-Date")
                 .map(date -> new Precedent(
@@ -79,6 +82,7 @@ record Precedent(SdkHttpClient http, SdkHttpRequest common, SelectedAuthScheme<?
     HttpExecuteRequest signedFor(DirectCalls.Call call) {
         SdkHttpRequest.Builder request =
                 common.toBuilder().encodedPath(common.encodedPath() + SdkHttpUtils.urlEncodeIgnoreSlashes(call.key()));
+        call.query().forEach(request::putRawQueryParameter);
         call.headers().forEach(request::putHeader);
         SignedRequest signed = sign(scheme, request.build(), call.body());
         return HttpExecuteRequest.builder()

@@ -2,7 +2,6 @@ package dev.ledgerline.s3;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.store.StoreException;
-import dev.ledgerline.core.store.StoreException.Kind;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,22 +26,10 @@ final class Refusals {
 
     /** For the last failure of a request that is given up. */
     static StoreException explain(String action, String location, RuntimeException failure) {
-        Kind kind = failure instanceof S3Exception refusal ? kindOf(refusal) : Kind.OTHER;
-        Remedy remedy = kind == Kind.FULL ? null : remedyFor(action, failure);
-        return remedy == null
-                ? StoreException.passing(action, location, failure, kind)
-                : StoreException.lasting(action, location, failure, kind, remedy.code, remedy.text);
-    }
-
-    /** Some servers answer 400 or 403 when a quota is used up, and say so in the code or the message. */
-    private static Kind kindOf(S3Exception refusal) {
-        String message = refusal.awsErrorDetails() == null
-                ? ""
-                : refusal.awsErrorDetails().errorMessage();
-        if (refusal.statusCode() == 507 || StoreException.saysFull(codeOf(refusal) + " " + message)) {
-            return Kind.FULL;
-        }
-        return refusal.statusCode() == 403 ? Kind.DENIED : Kind.OTHER;
+        StoreException passing = StoreException.failed(action, location, failure);
+        // Some servers answer 400 or 403 when a quota is used up.
+        Remedy remedy = StoreException.tellsOfFullStore(passing) ? null : remedyFor(action, failure);
+        return remedy == null ? passing : StoreException.lasting(action, location, failure, remedy.code, remedy.text);
     }
 
     private static @Nullable Remedy remedyFor(String action, RuntimeException failure) {
@@ -65,8 +52,7 @@ final class Refusals {
     }
 
     private static @Nullable Remedy remedyFor(String action, S3Exception refusal) {
-        // After a redirect that names no region, the SDK asks by a HEAD, whose answer has no code.
-        String code = refusal.statusCode() == 301 ? "PermanentRedirect" : codeOf(refusal);
+        String code = codeOf(refusal);
         return switch (code) {
             case "InvalidAccessKeyId",
                     "SignatureDoesNotMatch",
@@ -77,9 +63,7 @@ final class Refusals {
             case "RequestTimeTooSkewed" -> new Remedy(ErrorCode.UNAUTHORIZED, "Set this machine's clock right.");
             case "NoSuchBucket" -> new Remedy(ErrorCode.BAD_REQUEST, "Check the bucket's name, or create it.");
             case "PermanentRedirect", "AuthorizationHeaderMalformed", "IllegalLocationConstraintException" ->
-                new Remedy(
-                        ErrorCode.BAD_REQUEST,
-                        "The server did not say where the bucket lies. Set AWS_REGION to the bucket's region.");
+                new Remedy(ErrorCode.BAD_REQUEST, "Set AWS_REGION to the bucket's region.");
             default -> Attempts.mayPass(refusal) ? null : remedyFor(action, refusal.statusCode(), code);
         };
     }

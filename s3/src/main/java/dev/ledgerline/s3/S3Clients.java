@@ -21,12 +21,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.core.interceptor.Context;
-import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
-import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpClient;
-import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFileSupplier;
@@ -86,15 +81,11 @@ final class S3Clients {
                 : connections.build();
         return S3Client.builder()
                 .httpClient(http)
-                // Each bucket's region is learned from its first redirect.
-                .crossRegionAccessEnabled(true)
                 .putAuthScheme(new ExpiringSignature.Scheme())
                 .overrideConfiguration(settings -> {
                     // A retry inside the SDK would hide that a refused create may have met its own first attempt.
                     settings.retryStrategy(AwsRetryStrategy.doNotRetry());
                     settings.addExecutionInterceptor(new SharedXmlParsers());
-                    settings.addExecutionInterceptor(new LateErrors());
-                    settings.addExecutionInterceptor(new SmallBodiesAtOnce());
                     settings.addExecutionInterceptor(Precedent.capturing(http));
                     encryption.ifPresent(settings::addExecutionInterceptor);
                 })
@@ -102,21 +93,8 @@ final class S3Clients {
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .addPlugin(LegacyMd5Plugin.create())
-                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false));
-    }
-
-    /** A client that follows redirects disregards the SDK's own threshold. */
-    private static final class SmallBodiesAtOnce implements ExecutionInterceptor {
-        @Override
-        public SdkHttpRequest modifyHttpRequest(Context.ModifyHttpRequest context, ExecutionAttributes call) {
-            boolean isSmall = context.requestBody()
-                    .flatMap(RequestBody::optionalContentLength)
-                    .filter(bytes -> bytes < EXPECT_CONTINUE_FROM_BYTES)
-                    .isPresent();
-            return isSmall
-                    ? context.httpRequest().copy(request -> request.removeHeader("Expect"))
-                    : context.httpRequest();
-        }
+                .serviceConfiguration(s3 ->
+                        s3.chunkedEncodingEnabled(false).expectContinueThresholdInBytes(EXPECT_CONTINUE_FROM_BYTES));
     }
 
     private static S3Client build(Target target) {

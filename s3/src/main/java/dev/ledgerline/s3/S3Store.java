@@ -193,11 +193,6 @@ final class S3Store implements Store {
     }
 
     @Override
-    public void tryOut(String name) {
-        bucket.tryOut(Names.checked(name));
-    }
-
-    @Override
     public Duration deletesExpireAfter() {
         return deletions.expireAfter();
     }
@@ -220,13 +215,6 @@ final class S3Store implements Store {
     @Override
     public List<String> listHidden(String start) {
         return deletions.listHidden(start);
-    }
-
-    @Override
-    public void deleteMarkersOf(String folder) {
-        if (keepsVersions()) {
-            deletions.delete(List.of(Names.checked(folder) + "/"));
-        }
     }
 
     @Override

@@ -26,10 +26,7 @@ final class StagedPut {
     /** Where a PUT would be told of a full disk, every attempt at a part is told that its body was incomplete. */
     static StoreException explain(StoreException failure) {
         return failure.getCause() instanceof S3Exception refusal && Bucket.hasCode(refusal, "IncompleteBody")
-                ? new StoreException(
-                        failure.detail() + " MinIO answers so when it has no space left.",
-                        refusal,
-                        StoreException.Kind.FULL)
+                ? new StoreException(failure.detail() + " MinIO answers so when it has no space left.", refusal)
                 : failure;
     }
 

@@ -66,15 +66,21 @@ class DirectCallsTest {
     }
 
     @Test
-    void aListingGivesOddNamesAsTheyAre() {
+    void aListingAfterAPrecedentSaysWhatTheSdkDoes() {
         List<String> names = List.of("a", "b c/d+e", "f%20=g&h?i#j<k>", "ü/日本~*'(k)\"");
         names.forEach(name -> store.put(name, ByteBuffer.allocate(name.length())));
+        List<Store.Dated> bySdk = store.listDated("", "", 10);
+        long before = sentDirectly("GET");
+        int requests = relay.requests().size();
 
-        assertThat(store.list("", "", 10)).isEqualTo(names);
+        assertThat(store.listDated("", "", 10)).hasSize(4).isEqualTo(bySdk);
         assertThat(store.list("", "b c/d+e", 1)).containsExactly(names.get(2));
         assertThat(store.list("ü/", "", 10)).containsExactly(names.get(3));
         assertThat(store.list("none/", "", 10)).isEmpty();
         assertThat(store.foldersAfter("", "", 10)).containsExactly("b c", "ü");
+
+        assertThat(sentDirectly("GET") - before).isEqualTo(5);
+        assertThat(relay.requests()).hasSize(requests + 5);
     }
 
     @ParameterizedTest
@@ -93,6 +99,20 @@ class DirectCallsTest {
         relay.script(FaultyRelay.answer(200, reply));
 
         assertThat(store.list("", "", 10)).containsExactly("a");
+    }
+
+    @Test
+    void aServerWithListingsOfItsOwnIsNotAskedTwiceForLong() {
+        for (int reply = 0; reply < 100; reply++) {
+            relay.script(FaultyRelay.answer(
+                    200, "<ListBucketResult><!-- --><IsTruncated>false</IsTruncated></ListBucketResult>"));
+        }
+
+        for (int listing = 0; listing < 40; listing++) {
+            assertThat(store.list("", "", 10)).isEmpty();
+        }
+
+        assertThat(relay.requests()).hasSizeLessThan(50);
     }
 
     @Test

@@ -4,23 +4,17 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.abort;
 
-import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.CheckedDelete;
-import dev.ledgerline.core.store.Deletion;
-import dev.ledgerline.core.store.ForwardingStore;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreCheck;
 import dev.ledgerline.core.table.HeldUpVacuum;
 import dev.ledgerline.core.table.Ledger;
-import dev.ledgerline.core.table.Model.Edit;
-import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.TableFixture;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -40,7 +34,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -48,13 +41,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.interceptor.Context;
-import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
-import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Runs a real MinIO, if one is on the PATH. */
@@ -133,58 +121,26 @@ class MinioLockTest {
         HeldUpVacuum.BEFORE_ITS_CHECK.assertSparesTheNextTable(store.under("emptied-before"));
     }
 
-    @ParameterizedTest(name = "a proxy says that the server is {0}")
-    @ValueSource(strings = {"MinIO", "nginx", "AmazonS3"})
-    void andIfItIsHeldUpAfterItsCheck(String server) {
-        try (S3Client client = clientOfAServerNamed(server)) {
-            Store emptied = checked(client).under("emptied-after-" + server);
-            HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(emptied, () -> createAnew(emptied, ""));
-        }
-    }
-
     @Test
-    void alsoIfOnlyTheTableAndItsNameWereRemoved() {
-        Store emptied = store.under("removed");
-        HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(emptied, () -> createAnew(emptied, "t/", "_catalog/t/"));
-    }
-
-    private static void createAnew(Store emptied, String... removed) {
-        Stream.of(removed).forEach(folder -> emptied.delete(emptied.list(folder, "", 10_000)));
-        try (TestResources resources = TestResources.create(96 << 20);
-                Ledger next = Ledger.embedded(emptied, resources.resources())) {
-            assertThat(next.create("t", TableFixture.DEFINITION).folder().location())
-                    .endsWith("/t");
-        }
+    void andIfItIsHeldUpAfterItsCheck() {
+        Store emptied = store.under("emptied-after");
+        HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(emptied, () -> {
+            emptied.delete(emptied.list("", "", 10_000));
+            try (TestResources resources = TestResources.create(96 << 20);
+                    Ledger next = Ledger.embedded(emptied, resources.resources())) {
+                assertThat(next.create("t", TableFixture.DEFINITION).folder().location())
+                        .endsWith("/t");
+            }
+        });
     }
 
     /** On a slow machine the delete may expire before the files are there. */
     @Test
-    void aFileThatIsStoredBeforeItsTableExistsStaysOrIsRefused() {
-        Store emptied = store.under("emptied-early");
-        Throwable taken = catchThrowable(() -> HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(emptied));
-
-        try (TestResources resources = TestResources.create(96 << 20);
-                Ledger next = Ledger.embedded(emptied, resources.resources())) {
-            Table table = next.create("t", TableFixture.FILES_REQUIRED);
-            Throwable refusal =
-                    catchThrowable(() -> TableFixture.commit(table, Edit.add("file", 2), true, CommitOptions.NONE));
-
-            assertThat(refusal != null).as("refused, after %s", taken).isEqualTo(emptied.size("t/file") < 0);
-        }
-    }
-
-    /** MinIO has accepted the signature, and stands still before it deletes. */
-    @Test
     @KnownBug(value = "vacuum-went-on-in-the-next-folder", failsWith = "the next table's files")
-    void evenIfTheDeleteStallsInsideTheServer() {
-        Store emptied = new ForwardingStore(store.under("stalled")) {
-            @Override
-            public Deletion prepareDelete(List<Dated> objects) {
-                return Deletion.of(
-                        () -> delete(objects.stream().map(Dated::name).toList()));
-            }
-        };
-        HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(emptied, () -> createAnew(emptied, ""));
+    void evenIfTheFilesAreStoredBeforeTheirTableExists() {
+        for (int attempt = 0; attempt < 5; attempt++) {
+            HeldUpVacuum.AFTER_ITS_CHECK.assertSparesTheNextTable(store.under("emptied-early-" + attempt));
+        }
     }
 
     @ParameterizedTest
@@ -362,20 +318,6 @@ class MinioLockTest {
         Store opened = S3StoreProvider.open("s3://bucket/store", through);
         new StoreCheck(opened, Platform.system()).require();
         return opened;
-    }
-
-    private static S3Client clientOfAServerNamed(String server) {
-        S3ClientBuilder builder = S3Server.builderFor(URI.create("http://127.0.0.1:" + port));
-        ExecutionInterceptor proxy = new ExecutionInterceptor() {
-            @Override
-            public SdkHttpResponse modifyHttpResponse(Context.ModifyHttpResponse context, ExecutionAttributes call) {
-                return context.httpResponse().copy(reply -> reply.putHeader("Server", server));
-            }
-        };
-        return builder.overrideConfiguration(builder.overrideConfiguration().toBuilder()
-                        .addExecutionInterceptor(proxy)
-                        .build())
-                .build();
     }
 
     private static S3Client clientAt(int serverPort) {

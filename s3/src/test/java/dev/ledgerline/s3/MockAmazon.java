@@ -17,8 +17,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.core.sync.RequestBody;
 
 /**
  * Plays S3, STS, the SSO portal and a container's agent on loopback, with made-up keys, for a process that knows nothing
@@ -86,13 +84,7 @@ final class MockAmazon implements AutoCloseable {
             try {
                 Store store = new S3StoreProvider().open("s3://bucket");
                 store.create("small", ByteBuffer.allocate(1));
-                new StagedPut(S3Clients.fromEnvironment(), "bucket")
-                        .put(
-                                "staged",
-                                RequestBody.empty(),
-                                "",
-                                Map.of(),
-                                AwsRequestOverrideConfiguration.builder().build());
+                store.create("large", ByteBuffer.allocate(Store.ONE_WRITE_BYTES + 1));
                 store.put("slot", ByteBuffer.allocate(1));
                 store.putFile("file", Path.of(System.getProperty("jdk.net.hosts.file")));
                 System.out.println("written");
@@ -106,6 +98,8 @@ final class MockAmazon implements AutoCloseable {
         String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
         String path = exchange.getRequestURI().getPath();
         byte[] reply = answer(exchange, path, body).getBytes(UTF_8);
+        // Only MinIO gets multipart uploads.
+        exchange.getResponseHeaders().add("Server", "MinIO");
         exchange.getResponseHeaders().add("ETag", "\"tag\"");
         exchange.sendResponseHeaders(path.startsWith("/federation") ? portalStatus : 200, reply.length);
         exchange.getResponseBody().write(reply);

@@ -7,13 +7,10 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RefusalsTest {
     @Test
@@ -26,21 +23,6 @@ class RefusalsTest {
 
             assertThat(StoreException.localCodeOf(failure)).isEqualTo(ErrorCode.FORBIDDEN);
             assertThat(failure.detail()).contains("enforces conditional writes", "s3:if-none-match");
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"quota exceeded", "Status Code: 403", "Operation not permitted"})
-    void anObjectsNameHasNoPartInTheKindOfAFailure(String name) throws IOException {
-        try (RelayedStore bucket = new RelayedStore(64 << 20)) {
-            bucket.relay.script(FaultyRelay.error(404, "NoSuchBucket"));
-
-            for (StoreException failure : List.of(
-                    catchThrowableOfType(StoreException.class, () -> bucket.store.create(name, text("x"))),
-                    StoreException.failed("read", name, new FileSystemException(name, null, "Input/output error")))) {
-                assertThat(failure.isDenied()).isFalse();
-                assertThat(StoreException.tellsOfFullStore(failure)).isFalse();
-            }
         }
     }
 
@@ -62,13 +44,13 @@ class RefusalsTest {
     })
     void onlyWhatMayPassSaysToTryAgain(int status, String code, ErrorCode meaning, String remedy) throws IOException {
         try (RelayedStore bucket = new RelayedStore(64 << 20)) {
-            Stream.generate(() -> FaultyRelay.error(status, code)).limit(21).forEach(bucket.relay::script);
+            Stream.generate(() -> FaultyRelay.error(status, code)).limit(7).forEach(bucket.relay::script);
 
             StoreException failure =
                     catchThrowableOfType(StoreException.class, () -> bucket.store.create("slot", text("x")));
 
-            assertThat(failure.detail()).contains(remedy);
             assertThat(StoreException.localCodeOf(failure)).isEqualTo(meaning);
+            assertThat(failure.detail()).contains(remedy);
             assertThat(failure.detail().contains("try again")).isEqualTo(meaning == ErrorCode.BUSY);
             assertThat(failure.code()).as("for a coordinator's clients").isEqualTo(ErrorCode.BUSY);
         }

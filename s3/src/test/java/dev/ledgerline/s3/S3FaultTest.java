@@ -17,7 +17,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.cache.Stores;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.store.ForwardingStore;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreCheck;
 import dev.ledgerline.core.store.StoreException;
@@ -168,8 +167,9 @@ class S3FaultTest {
 
     @Test
     void aFullMinioIsKnownByRefusingEveryUploadAsIncomplete() {
-        relay.script(PASS, error(501, "NotImplemented"));
-        store.tryOut("tried");
+        relay.script(upstream ->
+                "HTTP/1.1 200 OK\r\nServer: MinIO\r\nContent-Length: 0\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
+        store.create("first", text("x"));
         for (int attempt = 0; attempt < 7; attempt++) {
             relay.script(PASS, error(400, "IncompleteBody"), PASS);
         }
@@ -397,16 +397,11 @@ class S3FaultTest {
     @Test
     void aServerThatOverwritesIsRefusedAtStartUp() {
         relay.script(error(404, "NoSuchKey"), answer(200, ""), answer(200, ""));
-        Store scripted = new ForwardingStore(store) {
-            /** Its requests would mix with the script's. */
-            @Override
-            public void tryOut(String name) {}
-        };
 
         assertFailsWith(
                 ErrorCode.BAD_REQUEST,
                 "created the same object twice",
-                new StoreCheck(scripted, Platform.system())::require);
+                new StoreCheck(store, Platform.system())::require);
     }
 
     @Test

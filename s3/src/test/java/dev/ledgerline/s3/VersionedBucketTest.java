@@ -172,21 +172,6 @@ class VersionedBucketTest {
     }
 
     @Test
-    void aFoldersMarkersGoAndItsFilesStay() {
-        store.create("notes/a", ByteBuffer.allocate(1));
-        for (int i = 0; i < 3; i++) {
-            client.putObject(put -> put.bucket(bucket).key("store/notes/"), RequestBody.empty());
-        }
-
-        store.deleteMarkersOf("notes");
-
-        assertThat(client.listObjectVersions(list -> list.bucket(bucket).prefix("store/notes/"))
-                        .versions())
-                .extracting(version -> version.key())
-                .containsExactly("store/notes/a");
-    }
-
-    @Test
     void namesThatNeverHadAnObjectDoNotCostAListingEach() {
         store.create("first", ByteBuffer.allocate(1));
 

@@ -89,7 +89,7 @@ public final class Coordinator implements AutoCloseable {
         Resources resources = own(Resources.open(coreBytes, config.localDir(), config.spillCapBytes()));
         HttpPeers peers = own(new HttpPeers(url, tokens, tls, admission.threads()));
         ledger = Stores.openChecked(config.store(), resources, store -> {
-            Ledger opened = own(new Ledger(store, resources, peers, config.proof(), config.requiresFiles()));
+            Ledger opened = own(new Ledger(store, resources, peers, config.proof()));
             opened.beginLoading();
             return opened;
         });
@@ -156,7 +156,7 @@ public final class Coordinator implements AutoCloseable {
         return ledger.members();
     }
 
-    public List<Route> routes() {
+    List<Route> routes() {
         return routes;
     }
 

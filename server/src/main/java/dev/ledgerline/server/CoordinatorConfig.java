@@ -1,6 +1,5 @@
 package dev.ledgerline.server;
 
-import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.tenure.ReadProof;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param heapBytes how much of the Java heap this coordinator may fill
  * @param tokenFile lines of {@code read|write|admin TOKEN}; required unless {@code listen} is a loopback address
  * @param plainHttp whether it may take tokens without {@code tls} beyond loopback
- * @param requiresFiles whether the tables that it creates need their files, unless their definitions say
  */
 public record CoordinatorConfig(
         String store,
@@ -28,8 +26,7 @@ public record CoordinatorConfig(
         @Nullable Path tokenFile,
         @Nullable Tls tls,
         boolean plainHttp,
-        ReadProof proof,
-        boolean requiresFiles) {
+        ReadProof proof) {
 
     /** A certificate chain and its private key, both as PEM files. */
     public record Tls(Path certificate, Path key) {}
@@ -38,151 +35,46 @@ public record CoordinatorConfig(
     public static CoordinatorConfig of(String store, Path localDir) {
         long heapBytes = Runtime.getRuntime().maxMemory();
         return new CoordinatorConfig(
-                store,
-                localDir,
-                "127.0.0.1:0",
-                null,
-                20L << 30,
-                heapBytes,
-                null,
-                null,
-                false,
-                ReadProof.STORE,
-                TableProperties.requireFilesByDefault());
+                store, localDir, "127.0.0.1:0", null, 20L << 30, heapBytes, null, null, false, ReadProof.STORE);
     }
 
     public CoordinatorConfig withListen(String listen) {
         return new CoordinatorConfig(
-                store,
-                localDir,
-                listen,
-                advertisedUrl,
-                spillCapBytes,
-                heapBytes,
-                tokenFile,
-                tls,
-                plainHttp,
-                proof,
-                requiresFiles);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withAdvertisedUrl(@Nullable String advertisedUrl) {
         return new CoordinatorConfig(
-                store,
-                localDir,
-                listen,
-                advertisedUrl,
-                spillCapBytes,
-                heapBytes,
-                tokenFile,
-                tls,
-                plainHttp,
-                proof,
-                requiresFiles);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withSpillCapBytes(long spillCapBytes) {
         return new CoordinatorConfig(
-                store,
-                localDir,
-                listen,
-                advertisedUrl,
-                spillCapBytes,
-                heapBytes,
-                tokenFile,
-                tls,
-                plainHttp,
-                proof,
-                requiresFiles);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withHeapBytes(long heapBytes) {
         return new CoordinatorConfig(
-                store,
-                localDir,
-                listen,
-                advertisedUrl,
-                spillCapBytes,
-                heapBytes,
-                tokenFile,
-                tls,
-                plainHttp,
-                proof,
-                requiresFiles);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withTokenFile(@Nullable Path tokenFile) {
         return new CoordinatorConfig(
-                store,
-                localDir,
-                listen,
-                advertisedUrl,
-                spillCapBytes,
-                heapBytes,
-                tokenFile,
-                tls,
-                plainHttp,
-                proof,
-                requiresFiles);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withTls(@Nullable Tls tls) {
         return new CoordinatorConfig(
-                store,
-                localDir,
-                listen,
-                advertisedUrl,
-                spillCapBytes,
-                heapBytes,
-                tokenFile,
-                tls,
-                plainHttp,
-                proof,
-                requiresFiles);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withPlainHttp(boolean plainHttp) {
         return new CoordinatorConfig(
-                store,
-                localDir,
-                listen,
-                advertisedUrl,
-                spillCapBytes,
-                heapBytes,
-                tokenFile,
-                tls,
-                plainHttp,
-                proof,
-                requiresFiles);
-    }
-
-    public CoordinatorConfig withRequiresFiles(boolean requiresFiles) {
-        return new CoordinatorConfig(
-                store,
-                localDir,
-                listen,
-                advertisedUrl,
-                spillCapBytes,
-                heapBytes,
-                tokenFile,
-                tls,
-                plainHttp,
-                proof,
-                requiresFiles);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 
     public CoordinatorConfig withProof(ReadProof proof) {
         return new CoordinatorConfig(
-                store,
-                localDir,
-                listen,
-                advertisedUrl,
-                spillCapBytes,
-                heapBytes,
-                tokenFile,
-                tls,
-                plainHttp,
-                proof,
-                requiresFiles);
+                store, localDir, listen, advertisedUrl, spillCapBytes, heapBytes, tokenFile, tls, plainHttp, proof);
     }
 }

@@ -235,22 +235,14 @@ class BadRequestsTest {
     }
 
     private static List<Path> stored() throws IOException {
-        try (Stream<Path> files = below(Path.of(served.config().store()).getParent())) {
+        try (Stream<Path> files = Files.walk(Path.of(served.config().store()).getParent())) {
             return files.filter(Files::isRegularFile)
                     // The ballast, milestones and the look at the store's clock are written in the background, whatever
                     // is asked.
                     .filter(file -> !file.toString().contains("store/.ledgerline-"))
                     .filter(file -> !file.toString().contains("/0-reached"))
-                    .filter(file -> !file.getFileName().toString().startsWith("ledgerline-slots"))
                     .sorted()
                     .toList();
         }
-    }
-
-    /** Unlike {@link Files#walk}, it does not fail when a temporary file goes meanwhile. */
-    private static Stream<Path> below(Path folder) {
-        return Stream.ofNullable(folder.toFile().listFiles())
-                .flatMap(Stream::of)
-                .flatMap(entry -> Stream.concat(Stream.of(entry.toPath()), below(entry.toPath())));
     }
 }

@@ -184,7 +184,7 @@ class LimitedTokensTest {
     @ParameterizedTest
     @ValueSource(strings = {"append", "write", "admin"})
     void theEpochOfATokenWithoutANameSkipsNoBatchOfANamedOne(String role) throws IOException {
-        Files.writeString(folder.resolve("tokens"), TOKENS + role + " the-token-without-a-name\n");
+        Files.writeString(folder.resolve("tokens"), TOKENS + role + " the-token-without-a-name");
         try (Served served = serve()) {
             String table = served.create("events", ADMIN);
             String commit = "POST " + table + "/commits?app=scanner&epoch=";
@@ -239,9 +239,6 @@ class LimitedTokensTest {
                 assertThat(served.get(path, WRITER).body()).contains("renamed").doesNotContain("lawsuit");
             }
             assertThat(served.get(table, ADMIN).expect(404).body()).contains("lawsuit");
-            assertThat(served.get(table, ADMIN, "Ledgerline-Relay: true").body())
-                    .contains("renamed")
-                    .doesNotContain("lawsuit");
         }
     }
 }

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -35,18 +34,6 @@ class MetricsTest {
     @AfterAll
     static void stop() {
         served.close();
-    }
-
-    @Test
-    void scrapesTakeTurns() {
-        List<Wire> scrapers = Stream.generate(() -> served.connect().begin("GET /metrics"))
-                .limit(30)
-                .toList();
-
-        assertThat(scrapers)
-                .allSatisfy(scraper -> assertThat(scraper.reply().expect(200).body())
-                        .containsPattern("ledgerline_lane_running\\{lane=\"monitoring\"} [12]\\.0"));
-        scrapers.forEach(Wire::close);
     }
 
     @Test

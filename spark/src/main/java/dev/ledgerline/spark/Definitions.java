@@ -84,7 +84,7 @@ public final class Definitions {
                         + " and " + CHECKPOINT_INTERVAL + ".");
             }
         });
-        return Json.readRequest(Json.toBytes(definition), TableDefinition.class).requiringFiles(true);
+        return Json.readRequest(Json.toBytes(definition), TableDefinition.class);
     }
 
     /** Delta Lake's extension, if the session has it, parses CLUSTER BY for all catalogs and names it otherwise. */

@@ -8,8 +8,7 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.client.TableClient;
 import dev.ledgerline.spark.dml.Replanning;
-import dev.ledgerline.spark.rules.NewNames;
-import dev.ledgerline.spark.rules.Replacements;
+import dev.ledgerline.spark.rules.ResolveOverwrites;
 import dev.ledgerline.spark.transaction.Holds;
 import dev.ledgerline.spark.transaction.RunningStatement;
 import dev.ledgerline.spark.transaction.provenance.Provenance;
@@ -25,7 +24,6 @@ import java.util.Set;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
 import org.apache.spark.sql.catalyst.analysis.TableAlreadyExistsException;
 import org.apache.spark.sql.catalyst.plans.logical.CreateNamespace;
-import org.apache.spark.sql.catalyst.plans.logical.RenameTable;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.connector.catalog.NamespaceChange;
@@ -86,7 +84,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
     }
 
     public boolean lists(String table) {
-        return cluster.client().tablesNamed(table).contains(table);
+        return cluster.client().tables().contains(table);
     }
 
     @Override
@@ -117,7 +115,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
                 || isInUse(namespace);
     }
 
-    public boolean isInUse(String[] namespace) {
+    private boolean isInUse(String[] namespace) {
         return Namespaces.isInUse(List.of(namespace), cluster.client().tables());
     }
 
@@ -159,10 +157,11 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
 
     @Override
     public Table loadTable(Identifier table, Set<TableWritePrivilege> privileges) throws NoSuchTableException {
+        Replanning.install();
         if (Set.of(TableWritePrivilege.INSERT).containsAll(privileges)) {
             return load(table, LedgerlineTable.Purpose.WRITE);
         }
-        Replacements.noteLoad(table);
+        ResolveOverwrites.noteCaller();
         return loadHeld(table);
     }
 
@@ -232,10 +231,7 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
         return earlier.chosenAt(earlier.ref().client().describe().version());
     }
 
-    /** Spark may have made this catalog while another session was active. In an analysis, the statement's own is. */
     private TableClient client(Identifier table) {
-        LedgerlineExtensions.addIfMissing(SparkSession.active());
-        Replanning.install();
         LedgerlineClient client = cluster.client();
         return client.table(
                 Namespaces.resolve(List.of(table.namespace()), table.name(), full -> client.tablesNamed(full)
@@ -268,15 +264,10 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
 
     @Override
     public StagedTable stageCreateOrReplace(Identifier table, TableInfo info) {
-        for (int attempt = 1; ; attempt++) {
-            try {
-                return tableExists(table) ? stageReplace(table, info) : stageCreate(table, info);
-            } catch (NoSuchTableException | TableAlreadyExistsException raced) {
-                if (attempt == ATTEMPTS) {
-                    throw new LedgerlineException(
-                            ErrorCode.BUSY, table + " keeps being created and dropped. Nothing was written.", raced);
-                }
-            }
+        try {
+            return tableExists(table) ? stageReplace(table, info) : stageCreate(table, info);
+        } catch (NoSuchTableException | TableAlreadyExistsException raced) {
+            return stageCreateOrReplace(table, info);
         }
     }
 
@@ -366,12 +357,12 @@ public final class LedgerlineCatalog implements StagingTableCatalog, SupportsNam
 
     @Override
     public void renameTable(Identifier from, Identifier to) throws NoSuchTableException {
-        TableRef table = load(from, LedgerlineTable.Purpose.READ).ref();
-        // Spark has put the old namespace before a bare name, which then looks like one that begins with a catalog.
-        List<String> written = RunningStatement.find()
-                .map(statement ->
-                        statement.analyzed() instanceof RenameTable rename ? Trees.list(rename.newName()) : null)
-                .orElseGet(() -> Spellings.partsOf(to));
-        table.client().renameTo(NewNames.meantBy(written, this, from, table.name()));
+        // Spark passes the new name as it was written, so it may begin with this catalog's.
+        List<String> levels = List.of(to.namespace());
+        boolean isQualified = !levels.isEmpty() && levels.get(0).equalsIgnoreCase(name);
+        load(from, LedgerlineTable.Purpose.READ)
+                .ref()
+                .client()
+                .renameTo(Namespaces.fullName(levels.subList(isQualified ? 1 : 0, levels.size()), to.name()));
     }
 }

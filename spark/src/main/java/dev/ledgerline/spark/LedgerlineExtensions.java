@@ -4,7 +4,6 @@ import dev.ledgerline.spark.rules.EmptyNamespaceParser;
 import dev.ledgerline.spark.rules.EvolvedSources;
 import dev.ledgerline.spark.rules.HiddenMergeKeys;
 import dev.ledgerline.spark.rules.JoinKeys;
-import dev.ledgerline.spark.rules.NewNames;
 import dev.ledgerline.spark.rules.PlanReplaceWhere;
 import dev.ledgerline.spark.rules.ResolveOverwrites;
 import dev.ledgerline.spark.rules.StatedOptions;
@@ -48,7 +47,6 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
             extensions.injectPostHocResolutionRule(EvolvedSources::new);
             extensions.injectPostHocResolutionRule(session -> new HiddenMergeKeys());
             extensions.injectPostHocResolutionRule(WithQueryOptions::new);
-            extensions.injectPostHocResolutionRule(session -> new NewNames());
             extensions.injectParser((session, parser) -> new EmptyNamespaceParser(parser));
         }
     }
@@ -57,7 +55,7 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
      * For a session that has got the jar by ADD JAR. Its optimizer asks for the extensions' rules each time, but its
      * analyzer and its parser were built once, and Spark has no way to add to them but their fields.
      */
-    public static synchronized void addIfMissing(SparkSession session) {
+    static synchronized void addIfMissing(SparkSession session) {
         extend(session.extensions());
         SessionState state = session.sessionState();
         Analyzer analyzer = state.analyzer();
@@ -72,8 +70,7 @@ public final class LedgerlineExtensions implements SparkSessionExtensionsProvide
                             .concat(Trees.seq(List.of(
                                     new EvolvedSources(session),
                                     new HiddenMergeKeys(),
-                                    new WithQueryOptions(session),
-                                    new NewNames()))),
+                                    new WithQueryOptions(session)))),
                     true);
             FieldUtils.writeField(
                     analyzer,

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.catalog.CatalogV2Util;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.MetadataColumn;
@@ -282,9 +281,6 @@ public final class LedgerlineTable
     @Override
     public LedgerlineWrite newWriteBuilder(LogicalWriteInfo info) {
         requirePresent();
-        RunningStatement.requireOneWritePerTable();
-        // A frame's writer loads its table before the analysis, so its session may still lack the rules.
-        LedgerlineExtensions.addIfMissing(SparkSession.active());
         return new LedgerlineWrite(this, info, Transaction::append);
     }
 

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** Where some of a query's rows come from. */
 public sealed interface Source
-        permits TableRef, Source.Untraced, Source.Stored, Source.TimeTravel, Source.Other, Source.Step {
+        permits TableRef, Source.Untraced, Source.Stored, Source.TimeTravel, Source.Other, Source.Step, Source.Listed {
 
     /** How rows leave Spark's sight. */
     enum Way {
@@ -27,9 +27,6 @@ public sealed interface Source
     record Stored(String place) implements Source {
         public static final Stored UNKNOWN = new Stored("");
 
-        /** Stands for all databases and other catalogs' tables, since one has many names. */
-        public static final Stored ELSEWHERE = new Stored("elsewhere");
-
         public static List<Stored> among(Collection<Source> sources) {
             return sources.stream()
                     .filter(Stored.class::isInstance)
@@ -47,6 +44,12 @@ public sealed interface Source
 
     /** Rows of any other origin, such as literals or a range. A program can have made them from anything. */
     record Other() implements Source {}
+
+    /** Rows of a table were kept for having one of a list of values in this column. */
+    record Listed(String column) implements Source {
+        /** Stands for one that was renamed or computed. */
+        public static final String ANY_COLUMN = "";
+    }
 
     /** What rows of a table have been through. After both, a row may be there because the table lacked it. */
     enum Step implements Source {

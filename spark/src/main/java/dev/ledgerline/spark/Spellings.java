@@ -18,16 +18,12 @@ public final class Spellings {
     private Spellings() {}
 
     static void note(String tableId, String catalog, Identifier name) {
-        List<String> parts =
-                Stream.concat(Stream.of(catalog), partsOf(name).stream()).toList();
+        List<String> parts = Stream.of(Stream.of(catalog), Stream.of(name.namespace()), Stream.of(name.name()))
+                .flatMap(part -> part)
+                .toList();
         BY_TABLE_ID
                 .computeIfAbsent(tableId, id -> ConcurrentHashMap.newKeySet())
                 .add(parts);
-    }
-
-    static List<String> partsOf(Identifier name) {
-        return Stream.concat(Stream.of(name.namespace()), Stream.of(name.name()))
-                .toList();
     }
 
     /** After a write, for which Spark itself does enough if the table has had one name. */

@@ -9,7 +9,6 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.Actions;
@@ -23,7 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.spark.Partition;
@@ -287,7 +285,6 @@ class ConnectorTest extends OnSpark {
     @Test
     void twoMillionFilesArePlannedAndRemovedWithoutTheDriverHoldingThem() {
         sql("CREATE TABLE ledger.wide (id BIGINT)");
-        client.table("wide").alter(new TableChange(List.of(), null, Map.of("requireFiles", "false")));
         client.table("wide").commit(Actions.streamed(sink -> IntStream.range(0, 2_000_000)
                 .forEach(i -> sink.add(DataFile.of(new UUID(i * 0x9E3779B97F4A7C15L, i) + ".parquet", 1)))));
 

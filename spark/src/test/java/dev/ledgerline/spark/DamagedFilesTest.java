@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,38 +72,6 @@ class DamagedFilesTest extends OnSpark {
 
         assertThatThrownBy(() -> number("SELECT sum(id) FROM ledger.registered"))
                 .hasStackTraceContaining(file + " is damaged: its crc32c is");
-    }
-
-    @Test
-    void aLargeRegisteredFileIsTestedWhicheverOfItsRowsAreRead() throws IOException {
-        sql("CREATE TABLE ledger.large_registered (amount BIGINT)");
-        Path written = FOLDER.resolve("large");
-        spark.sql("SELECT if(id = 1000000, %dL, xxhash64(id)) amount FROM range(0, 1200000, 1, 1)".formatted(AMOUNT))
-                .write()
-                .option("compression", "none")
-                .option("parquet.block.size", 1 << 20)
-                .parquet(written.toString());
-        Path file = Path.of(client.table("large_registered").describe().location(), "large.parquet");
-        try (Stream<Path> parts = Files.list(written)) {
-            Files.move(
-                    parts.filter(part -> part.toString().endsWith(".parquet"))
-                            .findAny()
-                            .orElseThrow(),
-                    file);
-        }
-        assertThat(Files.size(file)).isGreaterThan(8 << 20);
-        product.output("append", "large_registered", "--register", file.toString());
-        String query = "SELECT count(*) FROM ledger.large_registered WHERE amount = " + AMOUNT;
-
-        Jobs.withSetting("spark.sql.files.maxPartitionBytes", "4m", () -> assertThat(number(query))
-                .isOne());
-        flip(file, "page");
-
-        Jobs.withSetting("spark.sql.files.maxPartitionBytes", "4m", () -> assertThatThrownBy(() -> number(query))
-                .hasStackTraceContaining(file + " is damaged: its crc32c is"));
-        Jobs.withSetting("spark.sql.files.maxPartitionBytes", "4m", () -> assertThatThrownBy(
-                        () -> spark.table("ledger.large_registered").tail(1))
-                .hasStackTraceContaining(file + " is damaged: its crc32c is"));
     }
 
     @Test

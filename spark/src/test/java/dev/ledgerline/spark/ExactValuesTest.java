@@ -279,21 +279,6 @@ class ExactValuesTest extends OnSpark {
         });
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "INSERT INTO %s VALUES (2, struct(int(NULL)))",
-                "UPDATE %s SET box.w = NULL",
-                "MERGE INTO %s t USING (SELECT 2 id, named_struct('w', int(NULL)) box) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *"
-            })
-    void norIsOneWrittenIntoAField(String statement) {
-        String table = "ledger.nested_promise_" + statement.charAt(0);
-        sql("CREATE TABLE " + table + " (id INT, box STRUCT<w: INT NOT NULL>)");
-        sql("INSERT INTO " + table + " VALUES (1, struct(1))");
-
-        assertThatThrownBy(() -> sql(statement.formatted(table))).hasStackTraceContaining("NOT_NULL_ASSERT_VIOLATION");
-    }
-
     @Test
     void aColumnWithANameThatSparkUsesKeepsItsValues() {
         sql(

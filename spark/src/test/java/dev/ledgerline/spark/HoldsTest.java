@@ -55,16 +55,14 @@ class HoldsTest extends OnSpark {
                 "CREATE TABLE ledger.held_settings (id BIGINT, code STRING) CLUSTER BY (code, id)",
                 "ALTER TABLE ledger.held_settings SET TBLPROPERTIES (upkeep = 'auto', targetFileSize = '64MiB')");
         assertThat(client.table("held_settings").describe().properties())
-                .isEqualTo(Map.of(
-                        "upkeep", "auto", "clusterBy", "code,id", "targetFileSize", "64MiB", "requireFiles", "true"));
+                .isEqualTo(Map.of("upkeep", "auto", "clusterBy", "code,id", "targetFileSize", "64MiB"));
 
         sql("ALTER TABLE ledger.held_settings UNSET TBLPROPERTIES (upkeep)");
         client.table("held_settings")
                 .alter(Definitions.changeOf(
                         ColumnLayout.of(client.table("held_settings").describe()),
                         TableChange.clusterBy(new NamedReference[0])));
-        assertThat(client.table("held_settings").describe().properties())
-                .containsOnlyKeys("targetFileSize", "requireFiles");
+        assertThat(client.table("held_settings").describe().properties()).containsOnlyKeys("targetFileSize");
     }
 
     private static void create(String name) {

@@ -127,8 +127,7 @@ class IsolationTest extends OnSpark {
     void serializableStopsNoBlindAppendAndNothingInAnotherPartition() throws Exception {
         sql(
                 "CREATE TABLE ledger.serial (id INT, part STRING) PARTITIONED BY (part) TBLPROPERTIES (isolation = 'serializable')");
-        assertThat(client.table("serial").describe().properties())
-                .isEqualTo(Map.of("isolation", "serializable", "requireFiles", "true"));
+        assertThat(client.table("serial").describe().properties()).isEqualTo(Map.of("isolation", "serializable"));
 
         overtakenWhileItRuns("INSERT INTO %s VALUES (1, 'a')", "ledger.serial").assertCommandExecuted();
         overtakenWhileItRuns("UPDATE %s SET id = 2 WHERE part = 'a'", "ledger.serial")
@@ -195,7 +194,7 @@ class IsolationTest extends OnSpark {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"%sx", "%S", "ledger.%sx", "legder.%s", "bucket.%s", ""})
+    @ValueSource(strings = {"%sx", "%S", "ledger.%sx", "legder.%s", "ledger.default.%s", "bucket.%s", ""})
     void aSettingThatNamesNoTableIsRefused(String spelling) {
         String table = newTable();
         String setting = "spark.ledgerline.readVersion." + spelling.formatted(table.substring("ledger.".length()));

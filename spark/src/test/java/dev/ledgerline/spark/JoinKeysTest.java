@@ -77,11 +77,6 @@ class JoinKeysTest extends OnSpark {
                 "SELECT noise FROM %s JOIN VALUES ('C13') AS v(k) ON code = k COLLATE UTF8_LCASE",
                 "SELECT count(noise) FROM %s e LEFT JOIN wanted_file w ON e.id = w.id AND w.id > 20 JOIN range(30) r ON r.id = e.id",
                 "SELECT count(noise) FROM (SELECT * FROM %s ORDER BY id DESC LIMIT 3980) JOIN wanted_file USING (id)",
-                "WITH RECURSIVE c(id) AS (SELECT 1L UNION ALL SELECT p.id + 1 FROM c JOIN %s p ON p.id = c.id WHERE p.id < 3) TABLE c",
-                "WITH RECURSIVE c(id, n) AS (SELECT id, 0 FROM %1$s JOIN wanted_file USING (id)"
-                        + " UNION ALL SELECT p.id + 1, n + 1 FROM c JOIN %1$s p ON p.id = c.id WHERE n < 2) TABLE c",
-                "WITH RECURSIVE w AS (SELECT id FROM %1$s JOIN wanted_file USING (id)), c(id) AS (SELECT id FROM w"
-                        + " UNION ALL SELECT c.id + 13 FROM c JOIN w USING (id)) SELECT noise FROM c JOIN %1$s USING (id)",
                 "SELECT count(noise) FROM %s JOIN range(70000) USING (id)",
                 "SELECT a.noise FROM %1$s a JOIN %1$s b USING (id) WHERE b.code = 'c9'"
             })

@@ -17,6 +17,9 @@ import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
+import scala.Option;
+import scala.collection.immutable.Map;
+import scala.collection.immutable.Map$;
 
 /** A session that gets the connector by {@code ADD JAR} lacks its extension until it uses its catalog. */
 class LateJarTest extends OnSpark {
@@ -83,7 +86,16 @@ class LateJarTest extends OnSpark {
     }
 
     private static void assertWorksWithoutTheExtension(String table, ThrowingConsumer<SparkSession> statement) {
-        SparkSession late = SparkCluster.newSession(spark, new SparkSessionExtensions());
+        Map<String, String> none = Map$.MODULE$.empty();
+        SparkSession late = new org.apache.spark.sql.classic.SparkSession(
+                spark.sparkContext(),
+                Option.apply(spark.sharedState()),
+                Option.empty(),
+                new SparkSessionExtensions(),
+                none,
+                none);
+        // The default catalog of these tests is Delta Lake's, which needs its own extension.
+        late.conf().unset("spark.sql.catalog.spark_catalog");
         late.sql("CREATE TABLE ledger." + table + " AS SELECT id FROM range(2)");
 
         assertThatCode(() -> statement.accept(late)).doesNotThrowAnyException();

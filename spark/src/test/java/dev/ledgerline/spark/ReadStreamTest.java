@@ -7,9 +7,6 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.PlanRequest;
 import dev.ledgerline.api.TableInfo;
-import dev.ledgerline.api.schema.DataType;
-import dev.ledgerline.api.schema.Field;
-import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.client.Actions;
 import dev.ledgerline.client.DataFile;
 import dev.ledgerline.client.TableClient;
@@ -105,12 +102,6 @@ class ReadStreamTest extends OnSpark {
     }
 
     /** Each id gets a file of its own. */
-    private static void createForEntries(String table) {
-        List<Field> columns =
-                List.of(Field.of("id", DataType.parse("long")), Field.of("note", DataType.parse("string")));
-        client.create(table, TableDefinition.of(columns, List.of("id")).requiringFiles(false));
-    }
-
     private static Follower create(String table, String... inserts) {
         sql("CREATE TABLE ledger." + table + " (id BIGINT, note STRING) PARTITIONED BY (id)");
         Stream.of(inserts).forEach(ids -> insert(table, ids));
@@ -251,7 +242,7 @@ class ReadStreamTest extends OnSpark {
 
     @Test
     void largeSnapshotsAndCommitsAreCutIntoBatchesThatARestartNamesAlike() {
-        createForEntries("vast");
+        create("vast");
         TableClient table = client.table("vast");
         List<String> committed = new ArrayList<>(commitEntries(table, "😀", 12_000));
         committed.addAll(commitEntries(table, "\uFFFC", 12_000));
@@ -290,7 +281,7 @@ class ReadStreamTest extends OnSpark {
 
     @Test
     void aStreamGoesOnFromAVersionThatTheHistoryDatesByTheStore() throws Exception {
-        createForEntries("redated");
+        create("redated");
         TableClient table = client.table("redated");
         TableInfo empty = table.describe();
         // A description of these versions would have the coordinator remember their true dates.

@@ -7,9 +7,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.apache.spark.SparkConf;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.SparkSessionExtensions;
-import scala.Option;
-import scala.collection.immutable.Map$;
 
 /** Starts Spark with two executor processes on loopback, from the jars that these tests run on. */
 final class SparkCluster {
@@ -41,16 +38,6 @@ final class SparkCluster {
                 .set("spark.databricks.delta.snapshotPartitions", "1")
                 .set("spark.sql.catalog.ledger", LedgerlineCatalog.class.getName())
                 .set("spark.sql.catalog.ledger.coordinator", coordinators);
-    }
-
-    /** One that has only these extensions, as before ADD JAR. */
-    static SparkSession newSession(SparkSession spark, SparkSessionExtensions extensions) {
-        scala.collection.immutable.Map<String, String> none = Map$.MODULE$.empty();
-        SparkSession session = new org.apache.spark.sql.classic.SparkSession(
-                spark.sparkContext(), Option.apply(spark.sharedState()), Option.empty(), extensions, none, none);
-        // The default catalog of these tests is Delta Lake's, which needs its own extension.
-        session.conf().unset("spark.sql.catalog.spark_catalog");
-        return session;
     }
 
     /** Spark's workers insist on an installation to start executors from, though it may be empty. */

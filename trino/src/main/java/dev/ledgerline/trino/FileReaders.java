@@ -40,18 +40,13 @@ final class FileReaders {
     /** In full, unlike the {@code filter}. */
     private final Map<TableColumn, Domain> tested;
 
-    private final List<MissedInfinity> missed;
     private final TrinoTypes types;
 
     FileReaders(TableDefinition table, List<TableColumn> columns, TupleDomain<TableColumn> filter, TrinoTypes types) {
         this.table = table;
         this.changed = ChangedColumns.of(table);
         this.columns = columns;
-        this.missed = MissedInfinity.byFilter(filter);
-        this.filter = MissedInfinity.keptByFilter(filter)
-                .simplify(MOST_RANGES)
-                .getDomains()
-                .orElse(Map.of());
+        this.filter = filter.simplify(MOST_RANGES).getDomains().orElse(Map.of());
         this.tested = filter.filter((column, domain) -> column.isTestedByScan())
                 .getDomains()
                 .orElse(Map.of());
@@ -111,13 +106,6 @@ final class FileReaders {
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty());
-        for (MissedInfinity infinity : missed) {
-            int position = needed.indexOf(infinity.column());
-            outputs.set(position, outputs.get(position).andThen(values -> {
-                infinity.requireAbsentFrom(values);
-                return values;
-            }));
-        }
         List<FileRows.Test> tests = tested.entrySet().stream()
                 .map(test -> new FileRows.Test(outputs.get(needed.indexOf(test.getKey())), test.getValue()))
                 .toList();

@@ -44,7 +44,7 @@ final class OpenFile extends AbstractParquetDataSource {
         try {
             bytes = CheckedFile.checking(
                     FileBytes.of(folder, file.path(), file.size()), heldBytes(file), file.modificationTime());
-            FileChecksum.requireForPart(folder, file.path(), file.size(), piece.start(), file.crc32c());
+            FileChecksum.requireIfSmall(folder, file.path(), file.size(), file.crc32c());
             footer = StoredFooter.of(bytes);
             metadata = MetadataReader.readFooter(this, OPTIONS, Optional.empty(), Optional.empty());
         } catch (IOException | RuntimeException e) {

@@ -48,12 +48,7 @@ final class PageSources implements ConnectorPageSourceProvider {
                 handles.stream().map(TableColumn.class::cast).toList();
         return Failures.translating(() -> scan.counts().isPresent()
                 ? new FixedPageSource(List.of(new GroupCounts(scan, background).page(columns)))
-                : rows(
-                        scan.narrowedTo(MissedInfinity.keptByJoins(joins.getCurrentPredicate())),
-                        (RangeSplit) split,
-                        columns,
-                        joins,
-                        memory));
+                : rows(scan.narrowedTo(joins.getCurrentPredicate()), (RangeSplit) split, columns, joins, memory));
     }
 
     private ConnectorPageSource rows(
@@ -68,17 +63,15 @@ final class PageSources implements ConnectorPageSourceProvider {
             return new SplitPages(
                     new ReadAhead(scan.location(), pieces, background),
                     new FileReaders(table, columns, scan.filter(), types),
-                    page -> Failures.translating(() -> requireNoneMissed(page, columns, split, joins)),
+                    page -> Failures.translating(() -> requireNoMissedZero(page, columns, split, joins)),
                     memory);
         }
     }
 
-    private static SourcePage requireNoneMissed(
+    private static SourcePage requireNoMissedZero(
             SourcePage page, List<TableColumn> columns, RangeSplit split, DynamicFilter joins) {
         Stream.concat(split.missed().stream(), MissedZero.byJoins(joins).stream())
                 .forEach(zero -> zero.requireAbsentFrom(page.getBlock(columns.indexOf(zero.column()))));
-        MissedInfinity.byJoins(joins)
-                .forEach(missed -> missed.requireAbsentFrom(page.getBlock(columns.indexOf(missed.column()))));
         return page;
     }
 }

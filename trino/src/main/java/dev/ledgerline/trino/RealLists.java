@@ -26,7 +26,7 @@ final class RealLists {
     private static final Constant ZERO = new Constant(0L, RealType.REAL);
 
     /** As ranges, since a plan's condition cannot spell them. */
-    static final Domain INFINITIES = Domain.create(
+    private static final Domain INFINITIES = Domain.create(
             ValueSet.ofRanges(
                     Range.lessThan(RealType.REAL, (long) Float.floatToIntBits(-Float.MAX_VALUE)),
                     Range.greaterThan(RealType.REAL, (long) Float.floatToIntBits(Float.MAX_VALUE))),
@@ -75,7 +75,9 @@ final class RealLists {
      */
     static List<TupleDomain<ColumnHandle>> droppedInfinities(TupleDomain<ColumnHandle> filter) {
         Map<ColumnHandle, Domain> domains = filter.getDomains().orElse(Map.of());
-        if (domains.values().stream().anyMatch(RealLists::isListWithZero)) {
+        if (domains.values().stream()
+                .map(RealLists::pointsOf)
+                .anyMatch(list -> list.size() > 1 && (list.contains(0f) || list.contains(-0f)))) {
             return List.of();
         }
         return domains.entrySet().stream()
@@ -86,11 +88,6 @@ final class RealLists {
                     return TupleDomain.withColumnDomains(missed);
                 })
                 .toList();
-    }
-
-    static boolean isListWithZero(Domain domain) {
-        List<Float> list = pointsOf(domain);
-        return list.size() > 1 && (list.contains(0f) || list.contains(-0f));
     }
 
     private static boolean isZero(ConnectorExpression value) {

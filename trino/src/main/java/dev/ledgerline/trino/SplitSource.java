@@ -77,8 +77,7 @@ final class SplitSource implements ConnectorSplitSource {
         if (scan.counts().isPresent()) {
             return Stream.of(RangeSplit.WHOLE);
         }
-        PlanRequest request = scan.narrowedTo(MissedInfinity.keptByJoins(joins.currentPredicate()))
-                .request();
+        PlanRequest request = scan.narrowedTo(joins.currentPredicate()).request();
         Summary plan = tables.ask(scan, table -> table.summary(SummaryRequest.of(request)));
         if (plan.files() == 0) {
             return Stream.empty();

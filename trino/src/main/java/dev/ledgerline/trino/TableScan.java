@@ -64,8 +64,7 @@ public record TableScan(
     }
 
     PlanRequest request() {
-        return PlanRequest.where(Conditions.toSql(MissedInfinity.keptByFilter(filter)))
-                .at(At.version(version));
+        return PlanRequest.where(Conditions.toSql(filter)).at(At.version(version));
     }
 
     /** Enforces the filter, of which a plan's condition may say only a part. */

@@ -66,8 +66,6 @@ class IcebergConnectorIT {
         cluster.trino.createCatalog("stock", "iceberg", catalog);
         catalog.put("iceberg.rest-catalog.http-headers", "Ledgerline-Name-Mapping: true");
         cluster.trino.createCatalog("mapped", "iceberg", catalog);
-        catalog.put("iceberg.rest-catalog.http-headers", "Ledgerline-Engine: trino");
-        cluster.trino.createCatalog("named", "iceberg", catalog);
     }
 
     @AfterAll
@@ -129,69 +127,6 @@ class IcebergConnectorIT {
         product.runWithInput("{\"add\":{\"path\":\"a#b.parquet\",\"size\":" + file.length + "}}", "commit", "source");
         assertThatThrownBy(() -> cluster.rows("SELECT a FROM stock.default.source"))
                 .hasStackTraceContaining("cut-the-name-short");
-    }
-
-    @Test
-    void aWidenedColumnIsFilteredRightlyOrRefused() throws Exception {
-        product.output("create", "parcels", "--schema=depot integer");
-        append("parcels", "depot\n" + "1\n3\n5\n".repeat(300));
-        Path bloomed = folder.resolve("bloomed.parquet");
-        product.output("query", "SELECT depot FROM parcels", "--format=parquet", "--output=" + bloomed);
-        product.output("alter", "parcels", "--widen-column=depot long");
-        assertThat(cluster.rows("SELECT count(*) FROM named.default.parcels WHERE depot = 3"))
-                .containsExactly("[300]");
-
-        commit("parcels", bloomed, "\"numRecords\":900,\"conforms\":true");
-
-        for (String catalog : List.of("stock", "mapped", "named")) {
-            assertThatThrownBy(() -> cluster.rows("SELECT * FROM " + catalog + ".default.parcels WHERE depot = 3"))
-                    .hasStackTraceContaining("has-a-Bloom-filter");
-        }
-    }
-
-    @Test
-    void partitionsOfNanAndZerosAreFilteredAsRowsAre() throws IOException {
-        product.output("create", "weights", "--schema=id long, kg double", "--partition-by=kg");
-        append("weights", "id,kg\n1,-0.0\n2,NaN\n3,2.5\n4,-1\n");
-
-        assertThat(cluster.rows("SELECT id FROM named.default.weights WHERE kg = 0"))
-                .containsExactly("[1]");
-        assertThat(cluster.rows("SELECT id FROM named.default.weights WHERE kg < 0"))
-                .containsExactly("[4]");
-        assertThat(cluster.rows("SELECT id FROM named.default.weights WHERE kg > 1"))
-                .containsExactly("[3]");
-    }
-
-    @Test
-    void listsOfTwoLevelsAreReadByATrinoThatNamesItself() throws IOException {
-        Path file =
-                Path.of("../rows/src/test/resources/two-level-lists.parquet").toAbsolutePath();
-        product.output("append", "lists", file.toString());
-        commit("lists", file, "");
-
-        assertThat(cluster.rows("SELECT a, b, aa FROM named.default.lists"))
-                .containsExactly("[[1, 2], [[1]], [[1]]]", "[[1, 2], [[1]], [[1]]]");
-        assertThatThrownBy(() -> cluster.rows("SELECT a FROM mapped.default.lists"))
-                .hasStackTraceContaining("two-levels");
-    }
-
-    @Test
-    void theChangesOfASnapshotAreRefused() throws IOException {
-        append("changing", "id\n1\n");
-        String range = cluster.rows("SELECT parent_id, snapshot_id FROM named.default.\"changing$snapshots\""
-                        + " WHERE operation = 'overwrite'")
-                .get(0)
-                .replaceAll("[\\[\\]]", "");
-
-        assertThatThrownBy(() -> cluster.rows(
-                        "SELECT * FROM TABLE(named.system.table_changes('default', 'changing', " + range + "))"))
-                .hasStackTraceContaining("Delete files are currently not supported");
-    }
-
-    private static void commit(String table, Path file, String statistics) throws IOException {
-        store.put(table + "/direct.parquet", ByteBuffer.wrap(Files.readAllBytes(file)));
-        String add = "{\"add\":{\"path\":\"direct.parquet\",\"size\":%d,\"stats\":{%s}}}";
-        product.runWithInput(add.formatted(Files.size(file), statistics), "commit", table);
     }
 
     /** In a directory, since the tests' S3 server fails Trino's removal of orphans whatever the catalog shows. */

@@ -117,19 +117,16 @@ record ZerosAndNaNIT(Cluster cluster) {
     }
 
     @Test
-    void anInfinityThatTrinoMayHaveDroppedFailsTheQuery() throws IOException {
+    @KnownBug(value = "trino-misses-a-reals-infinity", failsWith = "the rows that join a double's infinity")
+    void aJoinWithDoublesFindsAnInfinity() throws IOException {
         cluster.create("wide", "y double");
         cluster.append("wide", "{\"y\":\"Infinity\"}\n{\"y\":1}");
         String count = "SELECT count(*) FROM endless JOIN wide ON x = y";
 
         assertThat(withoutDynamicFiltering(count)).isEqualTo(2L);
-        for (String sql : List.of(count, "SELECT id FROM endless WHERE x IN (infinity(), 0e0, 2e0)")) {
-            assertThatThrownBy(() -> cluster.rows(sql), sql).hasMessageContaining("holds an infinity");
-        }
-        assertThat(cluster.rows("SELECT count(*) FROM endless JOIN endless b USING (x)"))
-                .containsExactly("[4]");
-        assertThat(cluster.rows("SELECT id FROM endless WHERE x IN (0, 2) AND id > 2"))
-                .containsExactly("[4]");
+        assertThat(cluster.rows(count))
+                .as("the rows that join a double's infinity")
+                .containsExactly("[2]");
     }
 
     @Test

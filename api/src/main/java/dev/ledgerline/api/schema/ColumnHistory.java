@@ -54,15 +54,6 @@ public record ColumnHistory(
         lateIds = List.copyOf(lateIds);
     }
 
-    /** With what must be known of an earlier owner's files once no root tells it. */
-    ColumnHistory recovered(boolean hadMapping, List<Integer> widened) {
-        List<Integer> all = Stream.concat(widenedIds.stream(), widened.stream())
-                .distinct()
-                .sorted()
-                .toList();
-        return new ColumnHistory(revision, hadMapping, droppedKeys, dropped, formerNames, all, lateIds);
-    }
-
     public List<Dropped> droppedFrom(int parentId) {
         return dropped.stream().filter(field -> field.parentId == parentId).toList();
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param statisticsKeys of each {@link Leaf}, depth first
  * @param lastColumnId the last id that went to a column by position, or 0 under column mapping
  * @param lastNestedId the last id that was made up for anything else
- * @param history null until an existing column has been changed, or an imported table recovered
+ * @param history null until an existing column has been changed
  */
 public record FieldIds(
         List<Integer> ids,

@@ -332,32 +332,6 @@ public record TableDefinition(
                 keyColumns);
     }
 
-    /** For a table whose imported files become its own. Their writers may have widened any column, which only the root told. */
-    public TableDefinition withoutRoot() {
-        if (root == null) {
-            return this;
-        }
-        List<Integer> widened = nodes().stream()
-                .filter(column -> !partitionBy.contains(column.field().name()))
-                .flatMap(FieldNode::all)
-                .filter(node -> node.field().type() instanceof DataType.Decimal
-                        || DataType.Primitive.BYTE.widensTo(node.field().type())
-                        || DataType.Primitive.FLOAT.widensTo(node.field().type()))
-                .map(FieldNode::id)
-                .toList();
-        return new TableDefinition(
-                schema,
-                partitionBy,
-                checkpointInterval,
-                retention,
-                keyRetention,
-                null,
-                properties,
-                numbers().with(history().recovered(cameWithMapping(), widened)),
-                indexColumns,
-                keyColumns);
-    }
-
     /** This definition with these properties set, and without those whose value is null. */
     public TableDefinition withProperties(Map<String, ? extends @Nullable String> changes) {
         return new TableDefinition(
@@ -371,13 +345,6 @@ public record TableDefinition(
                 fieldIds,
                 indexColumns,
                 keyColumns);
-    }
-
-    /** This definition with {@link TableProperties#REQUIRE_FILES}, unless it states that already or has no room for it. */
-    public TableDefinition requiringFiles(boolean areRequired) {
-        return TableProperties.canSettleFiles(properties)
-                ? withProperties(Map.of(TableProperties.REQUIRE_FILES, Boolean.toString(areRequired)))
-                : this;
     }
 
     public TableDefinition withIndexColumns(List<String> names) {

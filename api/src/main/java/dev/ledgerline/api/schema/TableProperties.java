@@ -21,26 +21,19 @@ public final class TableProperties {
     /** {@code true} lets Iceberg's own writers append through the catalog. */
     public static final String ICEBERG_APPENDS = "iceberg.appends";
 
-    /** {@code true} commits a stream's append without the files that break a rule of the table. */
-    public static final String ICEBERG_SKIP_UNFIT = "iceberg.skipUnfitFiles";
-
     /** How far behind a load through Iceberg's real manifests may be, as an ISO 8601 period. Without it, none is. */
     public static final String ICEBERG_LAG = "iceberg.lag";
 
     /** {@code true} lets writers mark rows as deleted. Once set it stays, as {@code false}, since files may still have vectors. */
     public static final String DELETION_VECTORS = "deletionVectors";
 
-    /** Whether a commit needs the files that it adds. Every table states it, but for one that an earlier release left. */
+    /** Whether a commit needs the files that it adds. If unset, it does once most live entries have theirs. */
     public static final String REQUIRE_FILES = "requireFiles";
-
-    /** Gives {@link #REQUIRE_FILES} to the tables that a process creates, where their definitions leave it out. */
-    public static final String REQUIRE_FILES_VARIABLE = "LEDGERLINE_REQUIRE_FILES";
 
     /** All that have a meaning. A new one must be listed here. */
     static final List<String> SETTINGS = List.of(
             ISOLATION,
             ICEBERG_APPENDS,
-            ICEBERG_SKIP_UNFIT,
             ICEBERG_LAG,
             DELETION_VECTORS,
             REQUIRE_FILES,
@@ -103,29 +96,6 @@ public final class TableProperties {
         }
     }
 
-    /** Null if they do not say. */
-    public static @Nullable Boolean requiresFiles(Map<String, String> properties) {
-        String stated = properties.get(REQUIRE_FILES);
-        return ("true".equals(stated) || "false".equals(stated)) ? Boolean.valueOf(stated) : null;
-    }
-
-    /** Whether they do not say whether files are required, and have the room to. */
-    public static boolean canSettleFiles(Map<String, String> properties) {
-        return requiresFiles(properties) == null
-                && (properties.size() < MAX_COUNT || properties.containsKey(REQUIRE_FILES));
-    }
-
-    /** What {@link #REQUIRE_FILES_VARIABLE} says, and true without it. */
-    public static boolean requireFilesByDefault() {
-        String stated = System.getenv(REQUIRE_FILES_VARIABLE);
-        if (stated == null || stated.isEmpty() || stated.equalsIgnoreCase("true")) {
-            return true;
-        } else if (stated.equalsIgnoreCase("false")) {
-            return false;
-        }
-        throw LedgerlineException.badRequest(REQUIRE_FILES_VARIABLE + " can only be true or false.");
-    }
-
     public static boolean isSerializable(Map<String, String> properties) {
         return MergeRequest.SERIALIZABLE.equals(properties.get(ISOLATION));
     }
@@ -165,7 +135,7 @@ public final class TableProperties {
             throw LedgerlineException.badRequest(
                     "The property " + name + " needs a text of at most " + MAX_VALUE_LENGTH + " whole characters.");
         }
-        for (String flag : List.of(ICEBERG_APPENDS, ICEBERG_SKIP_UNFIT, DELETION_VECTORS)) {
+        for (String flag : List.of(ICEBERG_APPENDS, DELETION_VECTORS)) {
             if (name.equalsIgnoreCase(flag)
                     && !(name.equals(flag) && (value.equals("true") || value.equals("false")))) {
                 throw LedgerlineException.badRequest("Give it as %1$s=true or %1$s=false, in %2$s."

@@ -46,16 +46,6 @@ class FieldIdsTest {
     }
 
     @Test
-    void aRecoveredImportStatesWhetherItCameWithMapping() {
-        Field stored = new Field("id", LONG, true, Map.of(Field.FIELD_ID_KEY, 1, Field.PHYSICAL_NAME_KEY, "col-1"));
-
-        assertThat(List.of(stored, ID))
-                .map(column -> TableDefinition.of(List.of(column), List.of()).withRoot("/lake"))
-                .map(imported -> imported.withoutRoot().history().cameWithMapping())
-                .containsExactly(true, false);
-    }
-
-    @Test
     void aDefinitionThatOnlyGainsColumnsIsSpelledAndComparedWithoutIds() {
         TableDefinition grown = TableDefinition.of(List.of(ID), List.of()).gaining(List.of(box(WIDTH), FEES), "t");
 

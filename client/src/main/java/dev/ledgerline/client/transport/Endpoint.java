@@ -1,7 +1,6 @@
 package dev.ledgerline.client.transport;
 
 import dev.ledgerline.api.MemberList;
-import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.Sequencing;
 import java.io.IOException;
 import java.net.URI;
@@ -101,9 +100,6 @@ final class Endpoint {
         head.addHeader("Host", address.getRawAuthority());
         if (member != null) {
             head.addHeader(MemberList.ID_HEADER, member);
-        }
-        if (settings.relays()) {
-            head.addHeader(Sender.RELAY_HEADER, "true");
         }
         if (settings.token() != null && !(isLearned() && request.equals(Request.HEALTH))) {
             head.addHeader("Authorization", "Bearer " + settings.token());

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * Whom a transport talks to, and for how long.
  *
  * @param discovers whether the other coordinators of their store are used too
- * @param relays whether it passes replies on to holders of other tokens
  * @param tls asked only when an {@code https} connection is opened, because loading a trust store is slow
  * @param retryFor how long a request is retried after its first failure
  * @param connectFor the same, while no coordinator has ever answered this client
@@ -29,7 +28,6 @@ public record TransportSettings(
         List<URI> coordinators,
         boolean discovers,
         @Nullable String token,
-        boolean relays,
         Supplier<SSLSocketFactory> tls,
         Duration retryFor,
         Duration connectFor,

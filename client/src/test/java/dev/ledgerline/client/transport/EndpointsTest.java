@@ -28,7 +28,6 @@ class EndpointsTest {
                         TransportSettings.parse(urls),
                         false,
                         null,
-                        false,
                         () -> null,
                         Duration.ZERO,
                         Duration.ZERO,

@@ -13,15 +13,7 @@ public final class SteppedTransport {
     public SteppedTransport(String urls) {
         Duration patience = Duration.ofSeconds(30);
         TransportSettings settings = new TransportSettings(
-                TransportSettings.parse(urls),
-                true,
-                "secret",
-                false,
-                () -> null,
-                patience,
-                patience,
-                setback -> {},
-                null);
+                TransportSettings.parse(urls), true, "secret", () -> null, patience, patience, setback -> {}, null);
         endpoints = new Endpoints(settings, nanos::get);
         transport = new Transport(settings, endpoints);
     }

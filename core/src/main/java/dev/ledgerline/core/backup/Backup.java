@@ -23,6 +23,9 @@ public final class Backup {
     private static final String REMEDY = "No backup was made, and the earlier ones are unchanged. Put the file back or"
             + " remove its entry, or pass --allow-missing to back up the entry without it.";
 
+    /** How many of the copies that earlier backups made are looked for. If one is gone, all are. */
+    private static final int SAMPLED_COPIES = 10_000;
+
     private static final int MOST_NAMED = 10;
 
     private final BackupFolder folder;
@@ -99,7 +102,6 @@ public final class Backup {
             TableImage image = log.imageAt(pin.version());
             DataFolders data = new DataFolders(table, image.definition(), copier);
             requireApart(data);
-            folder.claim(table);
             BackupManifest last = requireUndropped();
             runs.copy(
                     image,
@@ -182,8 +184,12 @@ public final class Backup {
             if (files.liveFiles() == 0) {
                 return List.of();
             }
-            new DataPass(folder, copier, tally, options.readsBack(), this::report, data, since, index)
-                    .run(files, requirePin);
+            long stride = options.readsBack() ? 1 : files.liveFiles() / SAMPLED_COPIES + 1;
+            DataPass pass = new DataPass(folder, copier, tally, options.readsBack(), this::report, data, since, index);
+            if (pass.run(files, stride, requirePin) && stride > 1) {
+                tally.forgetUnsound();
+                pass.run(files, 1, requirePin);
+            }
             return index.runs();
         }
     }
@@ -207,7 +213,7 @@ public final class Backup {
         }
     }
 
-    /** Returns the newest backup of the highest generation, unless that drops this one's. */
+    /** Returns the newest backup, unless that drops this one's generation. */
     private @Nullable BackupManifest requireUndropped() {
         BackupManifest newest = folder.newestSound();
         if (newest != null && newest.generation() > folder.generation()) {
@@ -218,12 +224,11 @@ public final class Backup {
         return newest;
     }
 
-    /** A version that the log lacks is not a later one, and nor is one that it dates otherwise: the store has been set back since. */
+    /** A version that the log lacks is not a later one: the store has been set back since. */
     private static boolean hasOvertaken(BackupManifest other, BackupManifest own, StoredLog log) {
         long version = other.image().version();
         return other.image().tableId().equals(own.image().tableId())
                 && version > own.image().version()
-                && version <= log.newest().version()
-                && log.imageAt(version).timeMillis() == other.image().timeMillis();
+                && version <= log.newest().version();
     }
 }

@@ -1,7 +1,5 @@
 package dev.ledgerline.core.backup;
 
-import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Tag;
@@ -48,7 +46,7 @@ final class BackupFolder {
 
     /** What the first generation has, beside whatever else lies in the folder. */
     private static final Pattern OF_FIRST =
-            Pattern.compile("progress/\\d{12}|(mended/\\d+/)?runs/\\d+/\\d{12}-[0-9a-f]{32}\\..+");
+            Pattern.compile("progress/\\d{12}|(mended/\\d+/)?runs/\\d+/\\d{12}-.+|data/[-0-9a-f]+/.+", Pattern.DOTALL);
 
     private final Store store;
     private final long generation;
@@ -100,35 +98,6 @@ final class BackupFolder {
     }
 
     /**
-     * Before the first backup, refuses a folder in which {@link #dropEarlier} would take another program's files for copies. It
-     * then leaves an empty index, by which a later attempt knows what it finds for this one's. An earlier release left
-     * none, and its copies are known by their originals in {@code table}.
-     */
-    void claim(Store table) {
-        if (backups().findAny().isPresent() || hasProgress()) {
-            return;
-        }
-        String taken = Stream.concat(
-                        new DataCopies(store).foldersToCome().stream(),
-                        laterGenerations().mapToObj(number -> GENERATIONS + number))
-                .filter(folder -> store.list(folder + "/", "", 1).stream()
-                        .anyMatch(name -> table.size(name.substring(folder.length() + 1)) != store.size(name)))
-                .findFirst()
-                .orElse(null);
-        // Another first backup leaves its index before its first copy.
-        if (taken != null && !hasProgress()) {
-            throw LedgerlineException.badRequest(store.location() + "/" + taken
-                    + " holds files that belong to no backup, and backups need that folder. Nothing was written."
-                    + " Move them, or name another store with --to.");
-        }
-        Envelope.COPY_INDEX.create(store, PROGRESS + Ordinals.descending(1), new SavedIndex(List.of()));
-    }
-
-    private boolean hasProgress() {
-        return numbers(store, PROGRESS).findAny().isPresent();
-    }
-
-    /**
      * Deletes the backups of earlier generations, and then all that they had. Returns how many there were.
      *
      * @param number of a backup of this generation
@@ -142,27 +111,13 @@ final class BackupFolder {
                 .mapToObj(BackupFolder::manifestName)
                 .toList();
         store.delete(manifests);
-        for (String folder : List.of("progress", "mended", "runs")) {
+        for (String folder : List.of("progress", "mended", "runs", "data")) {
             deleteUnder(folder, OF_FIRST.asMatchPredicate());
         }
-        new DataCopies(store).ownFolders().forEach(folder -> deleteUnder(folder, name -> true));
         laterGenerations()
                 .filter(other -> other < generation)
                 .forEach(other -> deleteUnder(GENERATIONS + other, name -> true));
-        requireNoCopiesLeft();
         return manifests.size();
-    }
-
-    /** Behind a gap in the numbers, as a killed drop of release 0.5.0 leaves, copies cannot be told from another program's files. */
-    private void requireNoCopiesLeft() {
-        for (String folder : new DataCopies(store).foldersToCome()) {
-            if (!store.list(folder + "/", "", 1).isEmpty()) {
-                throw new LedgerlineException(
-                        ErrorCode.CONFLICT,
-                        "The backup is complete, but " + store.location() + "/" + folder + " may hold copies of the"
-                                + " dropped ones. Delete it, or move it if it is another program's, and run this again.");
-            }
-        }
     }
 
     private void deleteUnder(String folder, Predicate<String> isOwn) {
@@ -232,25 +187,15 @@ final class BackupFolder {
         }
     }
 
-    /**
-     * The newest of the highest generation. Release 0.4.0 may have put later ones into a generation that had been dropped, so
-     * the search goes on while there is the folder of a higher one.
-     */
     @Nullable
     BackupManifest newestSound() {
-        BackupManifest found = null;
-        Long highest = null;
         for (var numbers = backups().iterator(); numbers.hasNext(); ) {
             BackupManifest manifest = manifestIfSound(numbers.nextLong());
             if (manifest != null && !manifest.overtaken()) {
-                found = found == null || manifest.generation() > found.generation() ? manifest : found;
-                highest = highest == null ? laterGenerations().max().orElse(0) : highest;
-                if (found.generation() >= highest) {
-                    break;
-                }
+                return manifest;
             }
         }
-        return found;
+        return null;
     }
 
     /** Returns false if another backup has taken the number. */

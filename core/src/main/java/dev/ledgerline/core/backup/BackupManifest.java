@@ -1,9 +1,7 @@
 package dev.ledgerline.core.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Tag;
-import dev.ledgerline.core.envelope.Versioned;
 import dev.ledgerline.core.run.RunRef;
 import java.util.List;
 
@@ -22,17 +20,7 @@ record BackupManifest(
         @Tag("o") boolean overtaken,
 
         @Tag("g") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        long generation)
-        implements Versioned {
-    /** The first whose release knows of generations. */
-    private static final int FORMAT_OF_GENERATIONS = 5;
-
-    /** Release 0.4.0 would pass over the generation, and go on in the first, which has been deleted. */
-    @Override
-    public int format() {
-        return generation == 0 ? Envelope.FORMAT_VERSION : FORMAT_OF_GENERATIONS;
-    }
-
+        long generation) {
     BackupManifest asOvertaken() {
         return new BackupManifest(image, index, missingFiles, true, generation);
     }

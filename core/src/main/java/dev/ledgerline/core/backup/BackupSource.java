@@ -14,8 +14,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One whole backup. */
-record BackupSource(BackupFolder folder, long number, BackupManifest manifest, long highestVersion)
-        implements RecoverySource {
+record BackupSource(BackupFolder folder, BackupManifest manifest, long highestVersion) implements RecoverySource {
     private static final int MOST_NAMED = 20;
 
     /** The one that the options choose, or else the newest. Of several that fit, it is the one with most files. */
@@ -34,7 +33,7 @@ record BackupSource(BackupFolder folder, long number, BackupManifest manifest, l
         long highest =
                 all.stream().mapToLong(backup -> backup.subject().version()).reduce(0, Math::max);
         BackupManifest manifest = folder.manifest(best.number());
-        return new BackupSource(folder.in(manifest.generation()), best.number(), manifest, highest);
+        return new BackupSource(folder.in(manifest.generation()), manifest, highest);
     }
 
     private static BackupSummary.Subject choose(BackupFolder folder, List<BackupSummary> all, Recover.Options options) {
@@ -135,17 +134,6 @@ record BackupSource(BackupFolder folder, long number, BackupManifest manifest, l
             throw new CorruptException("runs/", "the index of copies lacks " + file.path());
         }
         return null;
-    }
-
-    /** A drop deletes the manifests before anything that they name. */
-    @Override
-    public void requireUnspent() {
-        if (folder.store().size(BackupFolder.manifestName(number)) < 0) {
-            throw new LedgerlineException(
-                    ErrorCode.CONFLICT,
-                    "Backup " + number + " in " + location()
-                            + " was dropped while it was being read. Nothing was recovered. Run recover again.");
-        }
     }
 
     @Override

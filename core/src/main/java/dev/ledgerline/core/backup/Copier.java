@@ -25,7 +25,7 @@ public record Copier(Function<String, Store> stores, Resources resources, Conten
         forEach(files, FileWalk.File::size, resources, job);
     }
 
-    public static <T> void forEach(List<T> files, ToLongFunction<T> size, Resources resources, IntConsumer job) {
+    static <T> void forEach(List<T> files, ToLongFunction<T> size, Resources resources, IntConsumer job) {
         long eachBytes = StoredFile.memoryBytes(files.stream().mapToLong(size).reduce(0, Math::max));
         MemoryBudget budget = resources.memory();
         int atOnce = (int) Math.max(1, Math.min(files.size(), budget.shareBytes(MemoryBudget.Use.PLAN) / eachBytes));

@@ -5,6 +5,7 @@ import dev.ledgerline.core.log.snapshot.Snapshot;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +32,8 @@ final class DataPass {
     private final DataFolders data;
     private final EntriesSince since;
     private final CopyIndex index;
+    private long position;
+    private volatile boolean hasMetDamage;
 
     /** @param problems is told of files that have changed, on any thread */
     DataPass(
@@ -50,17 +53,18 @@ final class DataPass {
         this.data = data;
         this.since = since;
         this.index = index;
+        this.position = copier.resources().platform().randomLong() >>> 2;
     }
 
-    /** Looks for every earlier copy that {@code files} need. */
-    void run(Snapshot files, Runnable requirePin) {
+    /** Looks for one in {@code stride} of the earlier copies, and returns whether any was gone. */
+    boolean run(Snapshot files, long stride, Runnable requirePin) {
         LongConsumer done = copier.meter().begin("Copying the data files", files.liveFiles(), "files");
         Platform platform = copier.resources().platform();
         long startNanos = platform.nanoTime();
         long savedNanos = startNanos;
         try (FileWalk walk = new FileWalk(folder.storage(), files, index.runs())) {
             for (List<FileWalk.File> batch = walk.nextBatch(); !batch.isEmpty(); batch = walk.nextBatch()) {
-                index.add(copy(batch, done));
+                index.add(copy(batch, stride, done));
                 long nowNanos = platform.nanoTime();
                 if (isTimeToSave(nowNanos - savedNanos, nowNanos - startNanos)) {
                     save(requirePin);
@@ -69,6 +73,7 @@ final class DataPass {
             }
         }
         save(requirePin);
+        return hasMetDamage;
     }
 
     /** The index says whose file each copy is, which only the pin vouches for. */
@@ -83,8 +88,13 @@ final class DataPass {
     }
 
     /** Returns the rows that the index lacks. */
-    private RowBatch copy(List<FileWalk.File> batch, LongConsumer done) {
-        List<FileWalk.File> doubtful = readsBack ? batch : folder.copies().withoutListed(batch);
+    private RowBatch copy(List<FileWalk.File> batch, long stride, LongConsumer done) {
+        List<FileWalk.File> doubtful = new ArrayList<>();
+        for (FileWalk.File file : batch) {
+            if (file.ownCopy() == null || position++ % stride == 0) {
+                doubtful.add(file);
+            }
+        }
         done.accept(batch.size() - doubtful.size());
         @Nullable Copy[] copies = new Copy[doubtful.size()];
         Set<FileWalk.File> differing = ConcurrentHashMap.newKeySet();
@@ -117,6 +127,9 @@ final class DataPass {
     private Copy copyOf(FileWalk.File file, Set<FileWalk.File> differing) {
         Copy earlier = file.copy();
         if (earlier == null || !isSound(earlier, file)) {
+            if (file.ownCopy() != null) {
+                hasMetDamage = true;
+            }
             return store(file);
         } else if (file.ownCopy() != null) {
             return readsBack && hasChanged(file, earlier) ? storeChanged(file, earlier) : earlier;

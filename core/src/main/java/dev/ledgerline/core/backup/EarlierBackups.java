@@ -46,20 +46,14 @@ record EarlierBackups(
         long[] numbers = folder.backups().toArray();
         LongConsumer done = copier.meter().begin("Checking the earlier backups", numbers.length, "backups");
         BackupManifest whole = checked;
-        List<Long> ofEarlierGenerations = new ArrayList<>();
         for (long number : numbers) {
             boolean isCovered = false;
             try {
                 BackupManifest manifest = folder.manifest(number);
                 if (manifest.generation() != folder.generation()) {
-                    // It is being dropped, unless it is later than a backup of this generation.
-                    if (manifest.generation() < folder.generation()) {
-                        ofEarlierGenerations.add(number);
-                    }
+                    // It is being dropped.
                     continue;
                 }
-                ofEarlierGenerations.forEach(stray -> problems.add(strayed(stray)));
-                ofEarlierGenerations.clear();
                 BackupSummary.Subject subject =
                         BackupSummary.of(number, manifest).subject();
                 isCovered = manifest.missingFiles() >= fewestMissing.getOrDefault(subject, Long.MAX_VALUE);
@@ -79,12 +73,6 @@ record EarlierBackups(
             done.accept(1);
         }
         return problems;
-    }
-
-    private static String strayed(long number) {
-        return "Backup " + number
-                + " may not be whole, since an earlier release made it of copies that --drop-earlier had"
-                + " given up. Run --drop-earlier again, or remove " + BackupFolder.manifestName(number) + ".";
     }
 
     private static String lost(long number, LedgerlineException damage) {

@@ -100,17 +100,6 @@ record FolderSource(String location, StoredLog log, TableImage image, DataFolder
         return new Original(data.lastingFileOf(file), null, List::of);
     }
 
-    /** No pin keeps the version. Vacuum ends it in the log before it deletes any of its files. */
-    @Override
-    public void requireUnspent() {
-        if (log.beforeDamage().oldestVersion() > image.version()) {
-            throw new LedgerlineException(
-                    ErrorCode.CONFLICT,
-                    "Version " + image.version() + " in " + location
-                            + " has expired while it was being read. Nothing was recovered. Run recover again.");
-        }
-    }
-
     @Override
     public void close() {
         log.close();

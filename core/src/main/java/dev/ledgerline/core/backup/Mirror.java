@@ -25,6 +25,9 @@ public final class Mirror {
     /** Most of the connections to S3. */
     public static final int REQUESTS_AT_ONCE = 160;
 
+    /** Writers upload a larger file in parts, and its tag is then worth a request. */
+    private static final long ONE_PART_BYTES = 5 << 20;
+
     private final Store from;
     private final Store to;
     private final Resources resources;
@@ -44,7 +47,7 @@ public final class Mirror {
      * @param mayExist false if looking for such copies would be a waste
      * @return the names that {@code from} lacks, has lost meanwhile, or has given to another file than that of the tag
      */
-    public List<String> copy(List<String> files, boolean mayExist) {
+    public List<String> copy(List<Dated> files, boolean mayExist) {
         Copy[] outcomes = new Copy[files.size()];
         Arrays.fill(outcomes, Copy.UNABLE);
         if (from.isRemote() && to.isRemote()) {
@@ -52,27 +55,35 @@ public final class Mirror {
         }
         Function<Copy, List<String>> namesOf = outcome -> IntStream.range(0, outcomes.length)
                 .filter(i -> outcomes[i] == outcome)
-                .mapToObj(files::get)
+                .mapToObj(i -> files.get(i).name())
                 .toList();
         return Stream.concat(namesOf.apply(Copy.GONE).stream(), copyHere(namesOf.apply(Copy.UNABLE)).stream())
                 .toList();
     }
 
-    private void copyOnServer(List<String> files, boolean mayExist, Copy[] outcomes) {
-        Map<String, Dated> copies = findAll(mayExist ? files : List.of(), to);
-        Map<String, Dated> tagged = findAll(List.copyOf(copies.keySet()), from);
+    private void copyOnServer(List<Dated> files, boolean mayExist, Copy[] outcomes) {
+        Map<String, Dated> copies = findAll(mayExist ? files.stream() : Stream.empty(), to);
+        Map<String, Dated> tagged = findAll(
+                files.stream()
+                        .filter(file -> file.tag() == null
+                                && (copies.containsKey(file.name()) || file.size() > ONE_PART_BYTES)),
+                from);
         threads.forEach(outcomes.length, i -> {
-            String name = files.get(i);
-            Dated found = tagged.getOrDefault(name, Dated.named(name));
-            Dated copy = copies.get(name);
+            Dated listed = files.get(i);
+            Dated found = tagged.getOrDefault(listed.name(), listed);
+            Dated copy = copies.get(listed.name());
             outcomes[i] = copy != null && copy.tag() != null && copy.tag().equals(found.tag())
                     ? Copy.MADE
-                    : to.copyFrom(from.location(), found, name, copy != null);
+                    : to.copyFrom(
+                            from.location(),
+                            new Dated(listed.name(), found.storedMillis(), found.tag(), listed.size()),
+                            listed.name(),
+                            copy != null);
         });
     }
 
-    private Map<String, Dated> findAll(List<String> files, Store folder) {
-        return ListedDates.findAll(files, folder, resources.cores()).stream()
+    private Map<String, Dated> findAll(Stream<Dated> files, Store folder) {
+        return ListedDates.findAll(files.map(Dated::name).toList(), folder, resources.cores()).stream()
                 .collect(Collectors.toMap(Dated::name, file -> file));
     }
 

@@ -1,6 +1,5 @@
 package dev.ledgerline.core.backup;
 
-import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.store.Store;
@@ -18,11 +17,13 @@ record Prepared(
         @Tag("i") TableImage image,
         @Tag("h") long highestVersion,
         @Tag("s") @Nullable Boolean ofServedTable) {
+    static final String NAME = "prepared";
+
     static @Nullable Prepared in(Store logFolder) {
-        return Envelope.PREPARED.read(logFolder, Placement.PREPARED, Prepared.class);
+        return Envelope.PREPARED.read(logFolder, NAME, Prepared.class);
     }
 
     void writeTo(Store logFolder) {
-        Envelope.PREPARED.create(logFolder, Placement.PREPARED, this);
+        Envelope.PREPARED.create(logFolder, NAME, this);
     }
 }

@@ -117,17 +117,7 @@ public final class Recover {
             }
             Store folder = copier.open(target.location());
             Store logFolder = StoredLog.logFolder(folder, target.id());
-            try {
-                fill(folder, logFolder, source, isServedTable(source, target));
-            } catch (LedgerlineException failure) {
-                if (failure.code() == ErrorCode.CORRUPT && !(failure instanceof StaleCopy)) {
-                    source.requireUnspent();
-                }
-                throw failure;
-            }
-            if (tally.reportOn(source.image()).missingFiles() > 0) {
-                source.requireUnspent();
-            }
+            fill(folder, logFolder, source, isServedTable(source, target));
             RecoveryInfo table = publish.apply(target.id());
             new Unreported(logFolder).withdraw();
             return new Result(source.location(), tally.reportOn(source.image()), table);
@@ -281,7 +271,7 @@ public final class Recover {
                 image.tableId(),
                 image.version(),
                 image.timeMillis(),
-                image.definition().withoutRoot(),
+                image.definition().withRoot(null),
                 image.epochs(),
                 new Snapshot(runs),
                 keys,

@@ -93,15 +93,12 @@ public final class Recoveries {
             throw LedgerlineException.notFound("There is no such recovery of " + name + ".");
         }
         Prepared prepared = Prepared.in(placement.logFolder(root));
-        FirstSlots log = new FirstSlots(root, name, placement, resources);
-        if (prepared == null && isPublished(placement, intent)) {
-            // An erasure has deleted it since.
-            return info(placement, log.firstVersion(), intent.follows());
-        } else if (prepared == null) {
+        if (prepared == null) {
             throw new LedgerlineException(
                     ErrorCode.CONFLICT, "The copy is not finished. Nothing was written. Run recover again.");
         }
         TableImage image = prepared.image();
+        FirstSlots log = new FirstSlots(root, name, placement, resources);
         long earlier =
                 Math.max(Math.max(image.version(), prepared.highestVersion()), lastVersionBeforeDrop(intent.follows()));
         long lastOldVersion = Boolean.TRUE.equals(prepared.ofServedTable())

@@ -37,9 +37,6 @@ interface RecoverySource extends AutoCloseable {
     @Nullable
     Original originalOf(FileWalk.File file);
 
-    /** Conflicts if its files may have been deleted on purpose since it was opened, so that a missing one is no loss. */
-    void requireUnspent();
-
     @Override
     void close();
 }

@@ -78,7 +78,7 @@ final class StoredLog implements AutoCloseable {
         // They are read first, since the log may be in use.
         Reach reach = log.milestones().reach();
         Milestone reached = reach.confirmed().orElse(null);
-        reach.lastCopies().forEach(this::standInIfLacking);
+        reach.lastCopies().forEach(this::standInIfAbsent);
         List<SlotId> missed = log.notices().list();
         TableState end = newest();
         if (reached != null
@@ -94,8 +94,8 @@ final class StoredLog implements AutoCloseable {
         return end;
     }
 
-    private void standInIfLacking(SlotCopy copy) {
-        if ((storage.store().size(copy.slotName().objectName()) < 0 || log.isDamaged(copy.slotName()))
+    private void standInIfAbsent(SlotCopy copy) {
+        if (storage.store().size(copy.slotName().objectName()) < 0
                 && log.holds(copy.confirmed().slotId())) {
             byte[] bytes = log.milestones().read(copy);
             if (bytes != null) {

@@ -36,6 +36,11 @@ final class Tally {
         leftOutFiles.addAndGet(files);
     }
 
+    /** For another pass over the same files. */
+    void forgetUnsound() {
+        unsoundFiles.set(0);
+    }
+
     CopyReport reportOn(TableImage image) {
         return new CopyReport(
                 image.version(),

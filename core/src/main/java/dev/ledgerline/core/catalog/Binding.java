@@ -189,7 +189,7 @@ public final class Binding {
     public CatalogRecord end(CatalogRecord successor) {
         Published own = Objects.requireNonNull(published);
         try {
-            CatalogRecord winner = own.catalog().finish(own.record(), successor);
+            CatalogRecord winner = own.catalog().publish(own.record(), successor);
             hasEnded = true;
             return winner;
         } catch (TableEndedException e) {

@@ -9,7 +9,6 @@ import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Ordinals;
-import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
@@ -199,14 +198,9 @@ public final class Catalog {
     private boolean tryFinishRename(CatalogRecord record) {
         CatalogRecord arrival = arrivalAfter(record);
         if (arrival != null) {
-            finish(record, arrival);
+            publish(record, arrival);
         }
         return arrival != null;
-    }
-
-    /** Like {@link #publish}, for a record that is decided already. No read is answered before it, so it has room on a full store. */
-    CatalogRecord finish(CatalogRecord last, CatalogRecord next) {
-        return new RoomForReads(root).spendOn(() -> publish(last, next));
     }
 
     /** A name that is reserved belongs to the table as soon as its old one has been freed for it. */

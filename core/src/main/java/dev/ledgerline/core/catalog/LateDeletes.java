@@ -5,23 +5,17 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 
-/** A store that was emptied by hand, or from which a name was removed, gives its folders out again, while deletes of their last tables may be on their way. */
+/** A store that was emptied by hand gives its folders out again, while deletes of their last tables may be on their way. */
 public final class LateDeletes {
     /** Its date is that of the catalog's first table. */
     private static final String BEGUN = Catalog.FOLDER + "_begun";
 
-    /** One object for each name whose own folder has been given out, apart from the name's records. */
-    private static final String GIVEN_OUT = Catalog.FOLDER + "_folders/";
-
     private LateDeletes() {}
 
-    /** Returns once all deletes of an earlier table in that place have {@linkplain Store#deletesExpireAfter expired}. */
-    public static void outwait(Store root, Placement placement, Platform platform) {
+    /** Returns once all deletes from before this catalog have {@linkplain Store#deletesExpireAfter expired}. */
+    public static void outwait(Store root, Platform platform) {
         long lastsMillis = root.deletesExpireAfter().toMillis();
-        if (lastsMillis == 0 || !placement.location().equals(placement.firstName())) {
-            return;
-        } else if (!Envelope.WITNESS.create(root, GIVEN_OUT + placement.location(), "")) {
-            platform.sleep(Duration.ofMillis(lastsMillis));
+        if (lastsMillis == 0) {
             return;
         }
         if (root.size(BEGUN) < 0) {

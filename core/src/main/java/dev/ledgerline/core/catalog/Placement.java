@@ -17,9 +17,6 @@ public record Placement(@Tag("l") String location, @Tag("i") String incarnation)
     /** In a table's folder, what is not data. */
     public static final String METADATA = "_ledgerline";
 
-    /** In the folder of a recovered log, the image that it was made from. Nothing needs it once the log is published. */
-    public static final String PREPARED = "prepared";
-
     /** No table's name has this character, and paths and URLs take it as it is. */
     private static final char SEPARATOR = '~';
 

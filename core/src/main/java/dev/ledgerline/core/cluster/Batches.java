@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +34,11 @@ final class Batches {
         this.line = line;
     }
 
-    /** For a message that others can wait for. {@code resealed} is as in {@link Outbox#send}. */
-    Pending<Reply> send(Entry.Fence sequencer, byte[] message, Supplier<byte[]> resealed) {
+    /** For a message that others can wait for. */
+    Pending<Reply> send(Entry.Fence sequencer, byte[] message) {
         Outbox known = outbox.get();
         if (known != null && known.term() == sequencer.term()) {
-            return known.send(message, resealed);
+            return known.send(message);
         }
         return line.apply(sequencer, message).map(reply -> {
             if (reply.takesBatches()) {

@@ -1,8 +1,6 @@
 package dev.ledgerline.core.cluster;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.cluster.members.Majority;
-import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
@@ -56,7 +54,6 @@ final class Failover {
     private final Head head;
     private final Platform platform;
     private final Peers peers;
-    private final Majority majority;
     private final Line line;
     private final SequencerState state;
     private final Challenge challenge;
@@ -76,13 +73,12 @@ final class Failover {
         this.head = table.head();
         this.platform = table.storage().platform();
         this.peers = peers;
-        this.majority = members.majority();
         this.line = line;
         this.state = new SequencerState(platform);
         this.challenge = new Challenge(table, peers, probe, state);
         TakeoverLog log = new TakeoverLog(table);
         this.heirs = new Heirs(table, peers, members, proof, state, log, line);
-        this.alone = new LoneTakeover(table, peers, majority, state, challenge, log, line);
+        this.alone = new LoneTakeover(table, peers, members, state, challenge, log, line);
         this.lookedNanos = platform.nanoTime();
     }
 
@@ -154,8 +150,8 @@ final class Failover {
      * works. So this process stands down if it reaches neither the one that complains, in two tries, nor any other.
      */
     void onComplaint(Entry.Fence own, String complainer) {
-        Stream<String> others =
-                majority.reached().stream().map(Member::address).filter(address -> !address.equals(complainer));
+        Stream<String> others = Callers.of(table.storage(), own).stream()
+                .filter(address -> !address.equals(complainer) && !address.equals(peers.self()));
         boolean isHeard = Stream.concat(Stream.of(complainer, complainer), others)
                 .anyMatch(address ->
                         peers.promptHealth(address, table.name()) == Health.SOUND || peers.hasJustReplied(address));
@@ -175,9 +171,9 @@ final class Failover {
         return heirs.of(sequencer).indexOf(peers.self()) == 0;
     }
 
-    /** See {@link Majority#hasFailed}. */
+    /** See {@link LoneTakeover#hasFailed}. */
     boolean hasFailed(Entry.Fence sequencer) {
-        return majority.hasFailed(sequencer.address());
+        return alone.hasFailed(sequencer);
     }
 
     boolean isSuspect(Entry.Fence sequencer) {
@@ -235,15 +231,9 @@ final class Failover {
             return;
         }
         state.missed(sequencer);
-        if (!isBeyondPartition(sequencer)
-                && (state.hasHeard(sequencer) || isOfEarlierCluster(sequencer) || isGraceOver)) {
+        if (state.hasHeard(sequencer) || isOfEarlierCluster(sequencer) || isGraceOver) {
             deposeIfQuiet(sequencer, askedNanos);
         }
-    }
-
-    /** Without a majority, only a write of this process's own is a reason to take a table. */
-    private boolean isBeyondPartition(Entry.Fence sequencer) {
-        return peers.suspicion(sequencer.address()) >= 1 && majority.isLacking();
     }
 
     /** A process that has outlived its tenure begins new terms only in the tables that are awake there. */

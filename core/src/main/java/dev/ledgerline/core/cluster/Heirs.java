@@ -1,7 +1,6 @@
 package dev.ledgerline.core.cluster;
 
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.cluster.members.Majority;
 import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.log.Entry;
@@ -14,16 +13,14 @@ import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.TableLog;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes a table to its heir, the first ready member in the table's order, when most members miss the sequencer or it wants
+ * Passes a table to its heir, the first ready member in the table's order, when two members miss the sequencer or it wants
  * to go. Requests wait for that together, and leave the store to the heir. Where this fails, a {@link LoneTakeover} may
  * follow. Only timing depends on it. Thread-safe.
  */
@@ -56,16 +53,13 @@ final class Heirs {
     private final Platform platform;
     private final Peers peers;
     private final Members members;
-    private final Majority majority;
     private final StoreProof proof;
     private final SequencerState state;
     private final TakeoverLog log;
     private final Failover.Line line;
     private final Lock moving;
-    private volatile @Nullable Try tried;
-
-    /** @param heirs the members that were within reach when it ended */
-    private record Try(Entry.Fence sequencer, List<String> heirs, long endedNanos) {}
+    private volatile Entry.@Nullable Fence tried;
+    private volatile long triedNanos;
 
     Heirs(
             TableLog table,
@@ -80,7 +74,6 @@ final class Heirs {
         this.platform = table.storage().platform();
         this.peers = peers;
         this.members = members;
-        this.majority = members.majority();
         this.proof = proof;
         this.state = state;
         this.log = log;
@@ -95,10 +88,8 @@ final class Heirs {
                 try {
                     replace(sequencer);
                 } finally {
-                    tried = new Try(
-                            sequencer,
-                            majority.reached().stream().map(Member::address).toList(),
-                            platform.nanoTime());
+                    tried = sequencer;
+                    triedNanos = platform.nanoTime();
                 }
             }
         });
@@ -123,7 +114,7 @@ final class Heirs {
     /** The heir takes no turn here, since two members may each be asking the other. */
     long consider(Motion motion) {
         if (!motion.isWilling()) {
-            requireMissed(peers, majority, table.name(), motion);
+            requireMissed(peers, table.name(), motion);
         }
         if (motion.heir().equals(peers.self())) {
             return inherit(motion);
@@ -134,32 +125,16 @@ final class Heirs {
     }
 
     private boolean isMissed(Entry.Fence sequencer) {
+        Duration pause = sequencer.equals(tried) ? TRIES_APART : HEIRS_GRACE;
         return isInOffice(sequencer)
+                && state.hasHeard(sequencer)
                 && peers.suspicion(sequencer.address()) >= 1
-                && !majority.isLacking()
-                && !isTooSoonFor(sequencer);
+                && (tried == null || platform.nanoTime() - triedNanos >= pause.toNanos());
     }
 
-    /** An heir's grace ends once it has left a call or a full ping unanswered. */
-    private boolean isTooSoonFor(Entry.Fence sequencer) {
-        Try last = tried;
-        if (last == null) {
-            return false;
-        }
-        Duration since = Duration.ofNanos(platform.nanoTime() - last.endedNanos());
-        return sequencer.equals(last.sequencer())
-                ? since.compareTo(TRIES_APART) < 0
-                : since.compareTo(HEIRS_GRACE) < 0
-                        && last.heirs().contains(sequencer.address())
-                        && !state.isSuspect(sequencer);
-    }
-
-    /** A member of 0.5.0 moves with one second, whichever side of a partition the two are on. */
-    static void requireMissed(Peers peers, Majority majority, String table, Motion motion) {
+    static void requireMissed(Peers peers, String table, Motion motion) {
         String address = motion.sequencer().address();
-        if (majority.isLacking()) {
-            throw LedgerlineException.busy("This coordinator reaches no majority.");
-        } else if (peers.suspicion(address) < SECONDING_SUSPICION && isHeard(peers.promptHealth(address, table))) {
+        if (peers.suspicion(address) < SECONDING_SUSPICION && isHeard(peers.promptHealth(address, table))) {
             throw LedgerlineException.busy("The sequencer still answers this coordinator.");
         }
     }
@@ -175,53 +150,22 @@ final class Heirs {
 
     private void replace(Entry.Fence silent) {
         List<String> heirs = of(silent);
-        Motion own = new Motion(silent, peers.self(), false);
         String second = firstToAnswer(heirs);
-        if (second != null && heirs.indexOf(second) < heirs.indexOf(peers.self())) {
-            // The heir gives its opinion by taking the table.
-            if (isCarried(own, Set.of(second))) {
-                passTo(second, silent);
-            }
-        } else if (isCarried(own, Set.of())) {
-            inherit(own);
+        if (second == null) {
+            return;
         }
-    }
-
-    /** As a rule the greetings have told. Those members are asked whose greeting is older than the silence, or says nothing. */
-    private boolean isCarried(Motion motion, Set<String> presumed) {
-        String silent = motion.sequencer().address();
-        Set<String> agreeing = new HashSet<>(presumed);
-        for (String member : majority.undecidedOn(silent)) {
-            if (majority.condemns(silent) || majority.votesWanted(silent, agreeing) == 0) {
-                return true;
-            } else if (!agreeing.contains(member) && agrees(member, motion)) {
-                agreeing.add(member);
+        LOG.info("Missing {}, the sequencer of {}. Asking {}.", silent.address(), table.name(), second);
+        if (heirs.indexOf(second) < heirs.indexOf(peers.self())) {
+            try {
+                follow(new Motion(silent, second, false));
+            } catch (PeerUnreachableException e) {
+                LOG.debug("The heir of {} has failed: {}", table.name(), e.getMessage());
+                goOnWithout(second, silent);
             }
-        }
-        return majority.condemns(silent) || majority.votesWanted(silent, agreeing) == 0;
-    }
-
-    /** Throws if it hears the sequencer. The rest is then left to the greetings, or each table would ask every member. */
-    private boolean agrees(String member, Motion motion) {
-        try {
-            if (peers.promptHealth(member, table.name()) == Health.SILENT) {
-                return false;
-            }
-            line.call(member, motion);
-            return true;
-        } catch (PeerUnreachableException e) {
-            LOG.debug("{} gave no opinion on the sequencer of {}: {}", member, table.name(), e.getMessage());
-            return false;
-        }
-    }
-
-    private void passTo(String heir, Entry.Fence silent) {
-        LOG.info("Missing {}, the sequencer of {}. Asking {}.", silent.address(), table.name(), heir);
-        try {
-            follow(new Motion(silent, heir, false));
-        } catch (PeerUnreachableException e) {
-            LOG.debug("The heir of {} has failed: {}", table.name(), e.getMessage());
-            goOnWithout(heir, silent);
+        } else {
+            Motion motion = new Motion(silent, peers.self(), false);
+            line.call(second, motion);
+            inherit(motion);
         }
     }
 
@@ -257,7 +201,6 @@ final class Heirs {
     private long inherit(Motion motion) {
         Entry.Fence last = motion.sequencer();
         if (!motion.isWilling()) {
-            majority.noteCondemned(last.address());
             // So that the roll call does not wait for it.
             state.leftUnanswered(last.address());
         }
@@ -269,7 +212,7 @@ final class Heirs {
             } else {
                 table.takeover().inherit(known, peers.self());
             }
-            log.note(known, motion.isWilling() ? "it handed the table over" : "most members miss it");
+            log.note(known, motion.isWilling() ? "it handed the table over" : "two members miss it");
         }
         table.takeover().awaitInheritance();
         Entry.Fence next = head.peek().sequencer();

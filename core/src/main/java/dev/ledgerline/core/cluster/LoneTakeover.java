@@ -2,7 +2,8 @@ package dev.ledgerline.core.cluster;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.cluster.members.Majority;
+import dev.ledgerline.core.cluster.members.Member;
+import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.Callers;
@@ -12,6 +13,7 @@ import dev.ledgerline.core.sequence.LockWaits;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.StoreException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -22,10 +24,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last resort of a {@link Failover}: this process takes the table without a majority's word.
+ * The last resort of a {@link Failover}: this process takes the table without a second member's word.
  * Only timing depends on it. Thread-safe.
  *
- * <p>A sequencer that is still writing is deposed only by a process that still reaches a {@link Majority}, and either used to
+ * <p>A sequencer that is still writing is deposed only by a process that still reaches a third, and either used to
  * reach it or finds that nobody has. So coordinators that are cut off from each other do not take the table back and
  * forth, but send their clients elsewhere.
  */
@@ -48,7 +50,7 @@ final class LoneTakeover {
     private final Head head;
     private final Platform platform;
     private final Peers peers;
-    private final Majority majority;
+    private final Members members;
     private final SequencerState state;
     private final Challenge challenge;
     private final TakeoverLog log;
@@ -56,6 +58,7 @@ final class LoneTakeover {
     private final AtomicLong complainedNanos;
     private final Lock trying;
     private volatile @Nullable Trial lastTrial;
+    private volatile @Nullable Long aloneNanos;
 
     /** One try at deposing a sequencer, whose outcome serves all the writes that waited while it ran. */
     private record Trial(long number, Entry.Fence silent, BooleanSupplier outcome) {}
@@ -63,7 +66,7 @@ final class LoneTakeover {
     LoneTakeover(
             TableLog table,
             Peers peers,
-            Majority majority,
+            Members members,
             SequencerState state,
             Challenge challenge,
             TakeoverLog log,
@@ -72,7 +75,7 @@ final class LoneTakeover {
         this.head = table.head();
         this.platform = table.storage().platform();
         this.peers = peers;
-        this.majority = majority;
+        this.members = members;
         this.state = state;
         this.challenge = challenge;
         this.log = log;
@@ -88,7 +91,7 @@ final class LoneTakeover {
     void takeVacant(TableState seen, String reason) {
         while (seen.termOrdinal() > 0
                 && head.peek().termOrdinal() == seen.termOrdinal()
-                && majority.isOutnumbered()
+                && missesAll()
                 && head.sinceLogGrew().compareTo(LONG_QUIET) < 0) {
             platform.sleep(LOOKS_APART);
         }
@@ -114,6 +117,14 @@ final class LoneTakeover {
         if (end != null) {
             takeOver(end, "the process at that address does not sequence this table of this store");
         }
+    }
+
+    /**
+     * Whether to end its terms in all tables. A process that is cut off finds every idle log standing still, and must not stop
+     * the busy ones for that.
+     */
+    boolean hasFailed(Entry.Fence sequencer) {
+        return peers.suspicion(sequencer.address()) >= 1 && !wasAloneLately();
     }
 
     boolean isSilent(String address) {
@@ -170,7 +181,7 @@ final class LoneTakeover {
 
     private BooleanSupplier outcomeOfTrial(Entry.Fence silent, long sinceNanos) {
         try {
-            boolean mayJudge = !majority.wasLackingLately();
+            boolean mayJudge = !wasAloneLately();
             BooleanSupplier isPlainlyCutOff = () -> mayJudge
                     && state.hasHeard(silent)
                     && reachesWitnessOf(silent, this::answersPromptly)
@@ -187,24 +198,24 @@ final class LoneTakeover {
     }
 
     /**
-     * Waits out the longer quiet that a process which reaches no majority allows. If the others are frozen, a client that it
+     * Waits out the longer quiet that a process which reaches nobody allows. If the others are frozen, a client that it
      * refused would first wait for each of them. Returns whether the term has ended.
      */
     private boolean outlastPause(Entry.Fence silent) {
-        if (!majority.isLacking() || !mayServeOthers(silent)) {
+        if (!missesAll() || !mayServeOthers(silent)) {
             return false;
         }
         TableState last = lookIn(silent);
         while (last != null && mayServeOthers(silent)) {
             platform.sleep(LOOKS_APART);
             TableState next = lookIn(silent);
-            if (next != null && (next.slot() != last.slot() || !majority.isLacking())) {
+            if (next != null && (next.slot() != last.slot() || !missesAll())) {
                 return false;
             }
             last = next;
         }
         if (last != null) {
-            takeOver(last, "no majority answers, and its log has long stood still");
+            takeOver(last, "no other coordinator answers, and its log has long stood still");
         }
         return lookIn(silent) == null;
     }
@@ -267,7 +278,25 @@ final class LoneTakeover {
                         || !state.hasHeardItOrItsPredecessor(silent)
                         || peers.hasJustReplied(silent.address()))
                 && head.sinceLogGrew().compareTo(LONG_QUIET) < 0
-                && majority.wasLackingLately();
+                && wasAloneLately();
+    }
+
+    /** Whether this process misses all of several others, so that the fault is more likely its own. Reads nothing. */
+    private boolean missesAll() {
+        List<String> others = members.all().stream()
+                .map(Member::address)
+                .filter(address -> !address.equals(peers.self()))
+                .toList();
+        return others.size() > 1 && others.stream().allMatch(address -> peers.suspicion(address) >= 1);
+    }
+
+    /** When its network is mended, one peer answers before the other, which says nothing against that one. */
+    private boolean wasAloneLately() {
+        if (missesAll()) {
+            aloneNanos = platform.nanoTime();
+        }
+        Long alone = aloneNanos;
+        return alone != null && platform.nanoTime() - alone < FAILOVER.toNanos();
     }
 
     /** The end of the log, or null if {@code term} has ended. */
@@ -290,14 +319,11 @@ final class LoneTakeover {
 
     /**
      * Writes that have just waited out one sequencer give its successor two short pings instead of another second. That
-     * happens once for each loss, and never to one that has led since, so the table does not go back and forth. One
-     * that may have a majority on its side is left to that.
+     * happens once for each loss, and never to one that has led since, so the table does not go back and forth.
      */
     boolean deposeSilentSuccessor(Entry.Fence successor) {
         if (!state.hasLostOneWithin(FAILOVER)
                 || state.hasHeard(successor)
-                || majority.isOutnumberedWithout(
-                        Objects.requireNonNull(state.lastHeard()).address())
                 || IntStream.range(0, isSilent(successor.address()) ? 1 : 2)
                         .anyMatch(ping -> challenge.keepsPromptly(successor))) {
             return false;

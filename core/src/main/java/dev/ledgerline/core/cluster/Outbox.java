@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +33,6 @@ final class Outbox {
 
     private static final Duration LONGEST_GAP = Duration.ofMillis(15);
 
-    /** After such a wait, the time that a message says it has left is too far off. */
-    private static final Duration RESEAL_AFTER = Duration.ofMillis(250);
-
     private final long term;
     private final Platform platform;
     private final Function<List<byte[]>, Pending<List<Reply>>> line;
@@ -53,19 +49,17 @@ final class Outbox {
         /** Dropped once it is sent, or it would outlive a collection. */
         byte[] message;
 
-        final Supplier<byte[]> resealed;
         final long sinceNanos = platform.nanoTime();
         final CompletableFuture<Boolean> smooth = new CompletableFuture<>();
         final Semaphore left = new Semaphore(0);
         volatile @Nullable Pending<Reply> reply;
 
-        Waiter(byte[] message, Supplier<byte[]> resealed) {
-            this.resealed = resealed;
+        Waiter(byte[] message) {
             this.message = message;
         }
 
         byte[] takeMessage() {
-            byte[] taken = platform.nanoTime() - sinceNanos > RESEAL_AFTER.toNanos() ? resealed.get() : message;
+            byte[] taken = message;
             message = new byte[0];
             return taken;
         }
@@ -102,9 +96,8 @@ final class Outbox {
         return term;
     }
 
-    /** @param resealed gives, on any thread, the same message with the time that its client has left by then */
-    Pending<Reply> send(byte[] message, Supplier<byte[]> resealed) {
-        Waiter waiter = new Waiter(message, resealed);
+    Pending<Reply> send(byte[] message) {
+        Waiter waiter = new Waiter(message);
         List<Waiter> batch;
         synchronized (this) {
             waiting.add(waiter);

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** How a coordinator reaches the others. Only speed depends on it: the store decides everything. */
-public interface Peers extends Members.Line {
+public interface Peers {
     /** For a process that nobody can call, and that calls nobody. It takes a table over whenever it writes. */
     Peers NONE = new Peers() {
         @Override
@@ -76,7 +76,7 @@ public interface Peers extends Members.Line {
         return false;
     }
 
-    @Override
+    /** See {@link Members.Line}. */
     default CompletableFuture<Optional<Report>> greet(String address, long asked, long asker) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -84,6 +84,11 @@ public interface Peers extends Members.Line {
     /** See {@link Witness.Line}. */
     default CompletableFuture<Optional<Witness.Answer>> askWitness(String address, Witness.Question question) {
         return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** How long the peer has been silent, as a share of what is too long for it. Asks nothing. */
+    default double suspicion(String address) {
+        return 0;
     }
 
     /** Whether any reply has just come from the peer, even one that says it cannot sequence. Asks nothing. */

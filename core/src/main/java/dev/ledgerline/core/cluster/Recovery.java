@@ -78,7 +78,7 @@ public final class Recovery {
                     table.versions().kept(isFirst ? seen : table.head().peek());
             long mendsBefore = mends.get();
             try {
-                return table.head().mending(isFirst ? first : again);
+                return (isFirst ? first : again).get();
             } catch (CorruptException e) {
                 // What is missing may have been cleaned up this moment, which is no damage.
                 TableState now = table.head().current();

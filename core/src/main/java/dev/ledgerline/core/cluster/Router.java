@@ -142,7 +142,7 @@ public final class Router {
     private Pending<Reply> call(Entry.Fence sequencer, @Nullable Request request, @Nullable TablePin pin) {
         byte[] sealed = seal(sequencer, request, pin, null);
         Pending<Reply> reply = request != null && request.isQuick()
-                ? batches.send(sequencer, sealed, () -> seal(sequencer, request, pin, null))
+                ? batches.send(sequencer, sealed)
                 : deliver(sequencer, sealed, CallOrigin.of(contextOf(pin)));
         if (request != null && request.isQuick()) {
             rehearsal.offer(() -> rehearseReceiving(sealed));
@@ -222,13 +222,13 @@ public final class Router {
     }
 
     /** Answers an heir that asks whether this process misses the sequencer too, which takes no table. Null for any other message. */
-    public static byte @Nullable [] secondOpinion(Peers peers, Members members, String table, byte[] message) {
+    public static byte @Nullable [] secondOpinion(Peers peers, String table, byte[] message) {
         Heirs.Motion motion = Envelope.MESSAGE.isIntact(message) ? open(message).motion() : null;
         if (motion == null || !motion.asksOnlyOpinionOf(peers.self())) {
             return null;
         }
         return Envelope.MESSAGE.seal(Reply.of(() -> {
-                    Heirs.requireMissed(peers, members.majority(), table, motion);
+                    Heirs.requireMissed(peers, table, motion);
                     return Pending.done(Reply.answering(Request.Answer.of(Request.NOTHING), null));
                 })
                 .finish());

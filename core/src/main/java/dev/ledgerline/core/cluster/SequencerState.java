@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * state                    requests                   its term is ended
  * NEW                      are sent, after a ping     if it misses that ping, and a sequencer was just lost
  *                          if one was just lost
- * SOUND, TROUBLED          are sent, and keep waiting by the {@link Heirs} only, if most members miss it
+ * SOUND, TROUBLED          are sent, and keep waiting by the {@link Heirs} only, if two members miss it
  * SILENT, OUTDONE          wait for one more ping     by the heirs; else by a {@link LoneTakeover}, if its log stands still
- * MUTE                     likewise                   likewise; or if a majority is reached; or by itself, on a complaint
+ * MUTE                     likewise                   likewise; or if a third is reached; or by itself, on a complaint
  * </pre>
  */
 final class SequencerState {

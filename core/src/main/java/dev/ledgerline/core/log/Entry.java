@@ -220,8 +220,7 @@ public sealed interface Entry {
                     knownKind(),
                     guarded,
                     effect == null ? null : new CommitEffect(effect.revived, effect.marked, effect.restated),
-                    null,
-                    epoch == null ? null : epoch.fingerprint());
+                    null);
         }
     }
 

@@ -8,11 +8,11 @@ public enum FilesFound {
     @Tag("a")
     ALL,
 
-    /** All but those too small for Parquet, which have no rows to lose. */
+    /** All but the placeholders. */
     @Tag("r")
     REAL;
 
     public boolean includes(long size) {
-        return this == ALL || size >= LiveSample.LEAST_PARQUET_BYTES;
+        return this == ALL || !LiveSample.isPlaceholder(size);
     }
 }

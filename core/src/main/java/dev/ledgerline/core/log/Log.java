@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and creates one table's slots, and keeps the floor below which they may be gone. Thread-safe. */
@@ -28,6 +27,7 @@ public final class Log {
     private final Terms terms;
     private final Strays strays;
     private final Floors floors;
+    private final CopyWatch copyWatch;
     private final TermMarkers markers;
     private final LossNotices notices;
     private final Milestones milestones;
@@ -42,11 +42,10 @@ public final class Log {
         this.silence = new Silence(storage.platform());
         this.terms = new Terms(store);
         this.strays = new Strays(store);
+        this.copyWatch = new CopyWatch(store, binding, storage.platform());
         this.floors = new Floors(store, strays);
         this.notices = new LossNotices(store);
-        this.milestones = new Milestones(
-                binding,
-                new CopyDates(storage.store(), binding, storage.resources().cores()));
+        this.milestones = new Milestones(binding);
         this.markers = new TermMarkers(store);
         this.objects = new SlotObjects(storage, store, terms, strays, silence);
         this.listing = new SlotListing(this, store, terms, objects, silence);
@@ -54,6 +53,10 @@ public final class Log {
 
     public String nameOf(long slot) {
         return terms.nameOf(slot).objectName();
+    }
+
+    public CopyWatch copyWatch() {
+        return copyWatch;
     }
 
     public Terms terms() {
@@ -79,16 +82,6 @@ public final class Log {
     /** Whether the store holds the slot now, whatever this process remembers. */
     public boolean isStored(long number) {
         return isFound(number, name -> store.size(name) >= 0);
-    }
-
-    /** Whether the store has an object of that name whose checksum is wrong. It reads all of it. */
-    public boolean isDamaged(SlotName name) {
-        try {
-            byte[] bytes = store.read(name.objectName());
-            return bytes != null && !Envelope.SLOT.isIntact(bytes);
-        } catch (CorruptException oversized) {
-            return false;
-        }
     }
 
     /** The slot may be of a term that this process has yet to hear of. */
@@ -287,11 +280,6 @@ public final class Log {
     /** Whether the store may still lack this slot, which has been read from its copy. Reads nothing. */
     public boolean hasStandIn(long slot) {
         return store.standsIn(nameOf(slot));
-    }
-
-    /** When the store got this slot's copy, as far as that is {@linkplain CopyDates still known}. */
-    public LongStream copiedMillis(long slot) {
-        return milestones.copyDates().of(terms.nameOf(slot));
     }
 
     /** Comes before a fence, a slot, a root, a milestone and the answer to a repeat. As a rule there are none. */

@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -32,7 +31,6 @@ public final class Milestones {
     public static final Slot.Stamp NO_STAMP = new Slot.Stamp(0, 0);
 
     private final Binding binding;
-    private final CopyDates copyDates;
     private final AtomicInteger addedSincePruning = new AtomicInteger();
 
     // The last slots that this process has stored a milestone of, confirmed with a copy, and stated by such a copy.
@@ -73,13 +71,8 @@ public final class Milestones {
         }
     }
 
-    Milestones(Binding binding, CopyDates copyDates) {
+    Milestones(Binding binding) {
         this.binding = binding;
-        this.copyDates = copyDates;
-    }
-
-    public CopyDates copyDates() {
-        return copyDates;
     }
 
     /** One listing. It tells nothing of a log that no record names. */
@@ -163,12 +156,8 @@ public final class Milestones {
                         .or(() -> SlotCopy.parse(name).map(copy -> copy.slot() <= lastCopy))
                         .orElse(false))
                 .toList();
-        Set<String> kept = copyDates.save(
-                needless.stream().flatMap(name -> SlotCopy.parse(name).stream()).toList(), folder());
-        if (needless.size() > kept.size()) {
-            folder().delete(needless.stream()
-                    .filter(name -> !kept.contains(name))
-                    .toList());
+        if (!needless.isEmpty()) {
+            folder().delete(needless);
         }
     }
 

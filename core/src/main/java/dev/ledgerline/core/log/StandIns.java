@@ -2,7 +2,6 @@ package dev.ledgerline.core.log;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.runtime.IoClass;
-import dev.ledgerline.core.store.CheckedDelete;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.ForwardingStore;
 import dev.ledgerline.core.store.Span;
@@ -64,16 +63,7 @@ final class StandIns extends ForwardingStore {
     }
 
     private void putBack(String name, byte[] bytes) {
-        IoClass.LOG.run(() -> {
-            try {
-                inner.put(name, ByteBuffer.wrap(bytes));
-            } catch (CorruptException damaged) {
-                // A directory overwrites nothing. Another process may have mended it by the time of the delete.
-                CheckedDelete.run(inner, List.of(Dated.named(name)), () -> !Arrays.equals(inner.read(name), bytes));
-                inner.put(name, ByteBuffer.wrap(bytes));
-            }
-        });
-        inner.distrust(name);
+        IoClass.LOG.run(() -> inner.put(name, ByteBuffer.wrap(bytes)));
         slots.remove(name);
     }
 

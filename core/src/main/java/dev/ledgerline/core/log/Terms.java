@@ -92,13 +92,6 @@ public final class Terms {
         }
     }
 
-    /** Whether this process knows that slot's number to belong to another term. */
-    public boolean isOfAnother(SlotId slot) {
-        Slot.Stamp stamp = slot.stamp();
-        long ordinal = nameOf(slot.number()).ordinal();
-        return stamp != null && ordinal > 0 && idOf(ordinal) != stamp.term();
-    }
-
     /** If so, this process would look for the slots behind {@code fence} under the wrong names. Reads nothing. */
     boolean knowsAnother(long ordinal, Slot fence) {
         return ordinal > 0 && ids.getOrDefault(ordinal, fence.term()) != fence.term();

@@ -7,6 +7,7 @@ import dev.ledgerline.core.log.replay.RootName;
 import dev.ledgerline.core.log.replay.Roots;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** The checks of a log that need listings, and so are left out of commits and reads. Thread-safe. */
@@ -14,9 +15,11 @@ public final class Audit {
     private final Log log;
     private final History history;
     private final LogCheck check;
+    private final Liveness liveness;
     private volatile long auditedSlot = Long.MAX_VALUE;
 
-    public Audit(Log log, History history, LogCheck check) {
+    public Audit(Log log, History history, LogCheck check, Liveness liveness) {
+        this.liveness = liveness;
         this.log = log;
         this.history = history;
         this.check = check;
@@ -32,37 +35,22 @@ public final class Audit {
         check.requireRunning();
         check.heedNotices();
         log.retryStandIns();
+        if (listsSlots) {
+            log.copyWatch().look();
+            Optional.ofNullable(known.lastTerm()).ifPresent(liveness::audit);
+        }
         if (listsSlots && known.identity() != null && check.requireBase(LogCheck.lastOf(known))) {
-            requireNoHoleUpTo(known, auditedSlot);
+            requireNoHoleUpTo(known);
             requireNoHoleAfter(known);
             auditedSlot = known.slot();
         }
     }
 
-    /**
-     * Comes between this process's fence and its first answer. All that the takeover saw may be from before a pause, in which
-     * a rival's fence was lost, or the log removed. And whoever found a loss then could not end this term, and has left a notice.
-     */
-    public void admit(TableState fenced) {
-        check.together(() -> check.heedNoticesBeyond(fenced), () -> {
-            if (fenced.identity() != null) {
-                requireNoHoleUpTo(fenced, Long.MAX_VALUE);
-            }
-        });
-    }
-
-    /** Covers what a process that starts now would replay, and what a root has passed {@code since} that slot. */
-    private void requireNoHoleUpTo(TableState known, long since) {
+    /** Covers what a process that starts now would replay, and what a root has passed since the last audit. */
+    private void requireNoHoleUpTo(TableState known) {
         RootName root = Roots.newestOf(known);
-        long first = root == null ? known.firstSlot() : root.slot();
-        OptionalLong absent = log.listing().firstAbsent(Math.min(first, since), known.slot());
-        if (root != null
-                && root.slot() < since
-                && absent.equals(OptionalLong.of(first))
-                && history.hasRootAfter(first - 1)) {
-            // The root's own slot is listed only in the root's place.
-            absent = log.listing().firstAbsent(first + 1, known.slot());
-        }
+        long firstReplayed = root == null ? known.firstSlot() : root.slot() + 1;
+        OptionalLong absent = log.listing().firstAbsent(Math.min(firstReplayed, auditedSlot), known.slot());
         if (absent.isEmpty() || log.holdsOrHasPassed(new SlotId(absent.getAsLong(), null))) {
             return;
         }

@@ -6,6 +6,7 @@ import dev.ledgerline.core.log.Log;
 import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.tenure.Panel;
 import dev.ledgerline.core.tenure.ReadProof;
 import dev.ledgerline.core.tenure.Tenure;
@@ -103,14 +104,14 @@ public final class Liveness {
     public boolean isUnended(Term term) {
         return term.tenure() == null
                 ? log.watch(() -> log.markers().isUnended(term.id(), tenures.platform()))
-                : holdsAfterLook(term);
+                : looked(term).holds(term.id());
     }
 
     /** Whether durable records end it, and no witness proves it. A term whose marker is absent, or whose record is damaged, has neither this nor {@link #isUnended}. */
     public boolean hasEnded(Term term) {
         return term.tenure() == null
                 ? log.markers().hasEnded(term.id())
-                : log.watch(() -> tenureOf(term).hasEnded(term.id()));
+                : looked(term).hasEnded(term.id());
     }
 
     /** For how long this process has known that the term's whole tenure has ended. Reads nothing. */
@@ -185,6 +186,18 @@ public final class Liveness {
         }
     }
 
+    /**
+     * For a caller that will wait until the sequencer gives no word, since the record has met this {@code failure}. Throws
+     * unless the store is full or, in format 4, has deleted the marker. That wait alone trusts the sequencer's clocks.
+     */
+    public void endWithoutRecord(Term term, StoreException failure) {
+        if (term.tenure() == null) {
+            withdraw(term);
+        } else if (failure.isDenied() || !StoreException.tellsOfFullStore(failure)) {
+            throw failure;
+        }
+    }
+
     /** For a term that never began. It ends nothing, since a marker may come back. */
     public void withdraw(Term term) {
         if (term.tenure() == null) {
@@ -201,6 +214,13 @@ public final class Liveness {
     public void tend(Entry.Fence own) {
         if (own.tenure() == null) {
             endMarkedTermsBut(own.term());
+        }
+    }
+
+    /** For the sequencer's audits. */
+    void audit(Term term) {
+        if (term.tenure() != null) {
+            tenures.mend(term.tenure());
         }
     }
 
@@ -230,12 +250,14 @@ public final class Liveness {
         }
     }
 
-    private boolean holdsAfterLook(Term term) {
+    private Tenure looked(Term term) {
         Tenure tenure = tenureOf(term);
-        return log.watch(() -> {
-            tenure.look();
-            return tenure.holds(term.id());
-        });
+        return tenure.hasEnded(term.id())
+                ? tenure
+                : log.watch(() -> {
+                    tenure.look();
+                    return tenure;
+                });
     }
 
     private Tenure tenureOf(Term term) {

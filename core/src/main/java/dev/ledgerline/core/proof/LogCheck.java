@@ -8,7 +8,6 @@ import dev.ledgerline.core.log.Reach;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.SlotId;
-import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.log.replay.History;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
@@ -17,7 +16,6 @@ import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -117,34 +115,6 @@ public final class LogCheck {
         return isPutBack(missed, log.milestones().reach().lastCopies().stream());
     }
 
-    /** Runs {@code reading}, and again whenever it has met a lost or damaged slot that its copy makes up for. */
-    public <T> T mending(Supplier<T> reading) {
-        for (Set<String> met = new HashSet<>(); ; ) {
-            try {
-                return reading.get();
-            } catch (CorruptException damage) {
-                if (!met.add(damage.objectName()) || !isMended(damage.objectName())) {
-                    throw damage;
-                }
-            }
-        }
-    }
-
-    /** Reads the last slots whole, and puts back what their copies make up for, before a later write has those pruned. */
-    public void mendLastSlots() {
-        log.milestones().reach().lastCopies().forEach(repair::mendWhole);
-        tryTo("put slots back", log::storeStandIns);
-    }
-
-    private boolean isMended(String objectName) {
-        return SlotName.parse(objectName)
-                .flatMap(name -> log.milestones().reach().lastCopies().stream()
-                        .filter(copy -> copy.slotName().equals(name))
-                        .findAny())
-                .filter(repair::mendWhole)
-                .isPresent();
-    }
-
     private boolean isPutBack(SlotId missed, Stream<SlotCopy> candidates) {
         List<SlotCopy> copies =
                 candidates.filter(copy -> copy.slot() <= missed.number()).toList();
@@ -216,7 +186,7 @@ public final class LogCheck {
         together(reach.lastCopies().stream()
                 .filter(copy -> copy.slot() > end.slot())
                 .<Runnable>map(copy -> () -> {
-                    if (!repair.mendIfAbsent(copy)) {
+                    if (!repair.mend(copy)) {
                         requireUnlessFenced(copy.sent().slotId(), copy.ordinal());
                     }
                 })
@@ -255,19 +225,6 @@ public final class LogCheck {
         together(this::heedLosses, () -> heed(log.milestones().reach()));
     }
 
-    /** The same for a caller that lists the slots which have led to {@code known} itself. */
-    void heedNoticesBeyond(TableState known) {
-        together(this::heedLosses, () -> {
-            Reach reach = log.milestones().reach();
-            if (!reach.confirmed()
-                    .map(Milestones.Milestone::slotId)
-                    .map(known::hasPassed)
-                    .orElse(true)) {
-                heed(reach);
-            }
-        });
-    }
-
     private void heed(Reach reach) {
         reach.confirmed().filter(this::lacks).ifPresent(reached -> require(reached.slotId()));
     }
@@ -286,7 +243,7 @@ public final class LogCheck {
 
     /** Whether the same history has got further. A slot that a root has passed may be damaged without stopping the table. */
     private boolean goesOnFrom(Milestones.Milestone reached) {
-        if (log.terms().isOfAnother(reached.slotId()) || !history.hasRootAfter(reached.slot() - 1)) {
+        if (!history.hasRootAfter(reached.slot() - 1)) {
             return false;
         }
         TableState end = history.newest(List.of(), Set.of());
@@ -343,11 +300,6 @@ public final class LogCheck {
             }
             if (reach.coveredUpTo(milestoneOf(served)).filter(isEnough).isEmpty()) {
                 requireMilestone(served.slot(), milestoneOf(served));
-                // It may be the first to state a fence, and a rival in the place of a lost one has looked for it too
-                // soon.
-                if (served.endsWithFence()) {
-                    require(lastOf(served));
-                }
             } else {
                 log.milestones().makeDurable(reach);
             }
@@ -360,6 +312,11 @@ public final class LogCheck {
     public static Milestones.Milestone milestoneOf(TableState state) {
         return new Milestones.Milestone(
                 state.slot(), Objects.requireNonNull(state.stamp()), state.version(), state.digest());
+    }
+
+    /** Stops the table for what other processes have missed. If the store fails, that is left to the next audit. */
+    public void tryToHeedLosses() {
+        tryTo("look for notices", this::heedLosses);
     }
 
     private void heedLosses() {

@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts a log's last slots back from their copies, if they are lost or damaged. Any process may do so at any time, since that is no more than a second
+ * Puts a log's last slots back from their copies. Any process may do so at any time, since that is no more than a second
  * landing of the sequencer's own write. Thread-safe.
  */
 record SlotRepair(Storage storage, Log log) {
@@ -32,21 +32,9 @@ record SlotRepair(Storage storage, Log log) {
 
     /** Returns false if the log lacks the slot, and the copy cannot make up for it. */
     boolean mend(SlotCopy copy) {
-        return log.holds(copy.sent().slotId()) || mendWhole(copy);
-    }
-
-    /** The same for a slot that the caller has yet to read, and so will find any damage in. It may only be on its way. */
-    boolean mendIfAbsent(SlotCopy copy) {
-        return log.isStored(copy.slot()) || !belongsInLog(copy) || putBack(copy);
-    }
-
-    /** The same, also for damage deep in a long slot. */
-    boolean mendWhole(SlotCopy copy) {
-        return !isLacking(copy) || putBack(copy);
-    }
-
-    private boolean putBack(SlotCopy copy) {
-        if (!log.holdsOrHasPassed(copy.confirmed().slotId())) {
+        if (!isLacking(copy)) {
+            return true;
+        } else if (!log.holdsOrHasPassed(copy.confirmed().slotId())) {
             return false;
         }
         try {
@@ -77,11 +65,7 @@ record SlotRepair(Storage storage, Log log) {
     }
 
     private boolean isLacking(SlotCopy copy) {
-        return (!log.isStored(copy.slot()) || log.isDamaged(copy.slotName())) && belongsInLog(copy);
-    }
-
-    private boolean belongsInLog(SlotCopy copy) {
-        return log.listing().isInLog(copy.slotName()) && log.floor() <= copy.slot();
+        return !log.isStored(copy.slot()) && log.listing().isInLog(copy.slotName()) && log.floor() <= copy.slot();
     }
 
     private void requireObjectsOf(Entry.Commit commit) {

@@ -189,14 +189,12 @@ public final class Feed {
         });
     }
 
-    /** Asks again for what one answer could not hold, up to the end that it was first told. That end recedes if its slot falls overdue. */
+    /** Asks again for what one answer could not hold, as long as that brings it nearer to the end that it was first told. */
     private LogEnd ask(TableState known) {
         Entry.Fence sequencer = Objects.requireNonNull(known.sequencer());
         SlotBatch batch = fetch(sequencer, known.slot());
         LogEnd end = batch == null ? LogEnd.UNKNOWN : batch.end();
-        while (batch != null
-                && batch.last() < Math.min(end.confirmed(), batch.end().confirmed())
-                && head.peek().slot() >= batch.last()) {
+        while (batch != null && batch.last() < end.confirmed() && head.peek().slot() >= batch.last()) {
             batch = fetch(sequencer, batch.last());
         }
         // The first question also proves the store and opens a connection, often in two cold processes.

@@ -24,7 +24,6 @@ import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.tenure.Tenures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,14 +91,7 @@ public final class Head {
         }
     }
 
-    Head(
-            Storage storage,
-            Log log,
-            History history,
-            Leadership leadership,
-            SetBackCheck setBack,
-            Tenures tenures,
-            RoomForReads room) {
+    Head(Storage storage, Log log, History history, Leadership leadership, SetBackCheck setBack, Tenures tenures) {
         this.storage = storage;
         this.platform = storage.platform();
         this.log = log;
@@ -107,7 +99,7 @@ public final class Head {
         this.leadership = leadership;
         this.liveness = new Liveness(log, tenures, this::peek);
         this.check = new LogCheck(storage, log, history, liveness);
-        this.audit = new Audit(log, history, check);
+        this.audit = new Audit(log, history, check, liveness);
         this.proofs = new TermProof(storage, log, liveness, check);
         this.fences = new Fences(log, platform, check, liveness, this::lookNow);
         this.reader = new TailReader(storage, log, history, leadership, check, liveness, setBack);
@@ -116,7 +108,6 @@ public final class Head {
                 platform,
                 liveness,
                 fences,
-                room,
                 leadership,
                 this::peek,
                 (found, insists) -> sequencersWord.ask(found, insists));
@@ -405,7 +396,7 @@ public final class Head {
         }
     }
 
-    /** Lets this process read a store in which it may write no fence, as far as milestones tell. */
+    /** Lets this process read a store in which it may not end a term. */
     public void serveNoClients() {
         watermark.serveNoClients();
     }
@@ -496,7 +487,7 @@ public final class Head {
     public boolean rebuild(Set<RunId> damaged) {
         TableState rebuilt;
         try {
-            rebuilt = mending(() -> history.newest(peek().upkeep().damaged(), damaged));
+            rebuilt = history.newest(peek().upkeep().damaged(), damaged);
         } catch (CorruptException e) {
             LOG.error("{} cannot be rebuilt: {}", storage.store().location(), e.detail());
             return false;
@@ -509,19 +500,9 @@ public final class Head {
 
     /** Starts again from the newest root, like a process that has met no damage yet. */
     public void reload() {
-        if (!replace(mending(() -> history.newest(List.of(), Set.of())))) {
+        if (!replace(history.newest(List.of(), Set.of()))) {
             reload();
         }
-    }
-
-    /** See {@link LogCheck#mendLastSlots}. */
-    public void mendLastSlots() {
-        check.mendLastSlots();
-    }
-
-    /** See {@link LogCheck#mending}. */
-    public <T> T mending(Supplier<T> reading) {
-        return check.mending(reading);
     }
 
     TermProof proof() {
@@ -532,21 +513,14 @@ public final class Head {
         return liveness;
     }
 
-    /** The state after the fence that this process has just written behind {@code end}. */
-    TableState behindFence(TableState end) {
-        return Transitions.trusting(storage).apply(end, log.require(end.slot() + 1), Long.MAX_VALUE);
-    }
-
-    /** See {@link Audit#admit}. */
-    void admit(TableState fenced) {
-        audit.admit(fenced);
-    }
-
-    void passFence(TableState fenced) {
+    /** Takes the fence that this process has just written behind {@code end}. */
+    TableState passFence(TableState end) {
+        TableState fenced = Transitions.trusting(storage).apply(end, log.require(end.slot() + 1), Long.MAX_VALUE);
         TableState known;
         do {
             known = peek();
         } while (known.slot() < fenced.slot() && !offer(known, fenced));
+        return fenced;
     }
 
     Fences fences() {

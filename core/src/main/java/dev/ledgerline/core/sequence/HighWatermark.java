@@ -10,7 +10,6 @@ import dev.ledgerline.core.proof.Liveness;
 import dev.ledgerline.core.proof.LogCheck;
 import dev.ledgerline.core.proof.TermProof.Claim;
 import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.tenure.Term;
 import java.time.Duration;
@@ -30,11 +29,13 @@ final class HighWatermark {
     private static final Duration LONG_IDLE = Duration.ofSeconds(2);
     private static final Duration LOOKS_APART = Duration.ofMillis(20);
 
+    /** Allows for the rates of clocks. */
+    private static final Duration MARGIN = Duration.ofMillis(200);
+
     private final Log log;
     private final Platform platform;
     private final Liveness liveness;
     private final Fences fences;
-    private final RoomForReads room;
     private final Leadership leadership;
     private final Supplier<TableState> served;
     private final LogEnd.Source sequencer;
@@ -50,7 +51,6 @@ final class HighWatermark {
             Platform platform,
             Liveness liveness,
             Fences fences,
-            RoomForReads room,
             Leadership leadership,
             Supplier<TableState> served,
             LogEnd.Source sequencer) {
@@ -58,7 +58,6 @@ final class HighWatermark {
         this.platform = platform;
         this.liveness = liveness;
         this.fences = fences;
-        this.room = room;
         this.leadership = leadership;
         this.served = served;
         this.sequencer = sequencer;
@@ -93,14 +92,12 @@ final class HighWatermark {
         if (last != null && (!liveness.isUnended(last) || log.terms().newest() > found.termOrdinal())) {
             return isStatedInTenure(found) || awaitVerdict(found);
         } else if (last != null && last.tenure() == null && found.successor() != null) {
-            end(last, found);
-            return true;
+            return end(last);
         }
         Entry.Fence term = found.sequencer();
         if (term != null && !awaitConfirmation(found, term)) {
-            if (end(term.asTerm(), found)) {
-                liveness.noteGone(term);
-            }
+            end(term.asTerm());
+            liveness.noteGone(term);
         }
         return true;
     }
@@ -171,7 +168,7 @@ final class HighWatermark {
     /** A command that may not end the term cannot wait that out: a successor's fence may come at any time. */
     private boolean awaitVerdict(TableState found) {
         try {
-            return room.spendOn(() -> fences.awaitVerdict(found));
+            return fences.awaitVerdict(found);
         } catch (StoreException e) {
             requireDeniedToCommand(e);
             // Nobody takes over a log that no record names. A later term's milestone comes after its fence.
@@ -179,37 +176,28 @@ final class HighWatermark {
             if (log.terms().readFence(found.termOrdinal() + 1) != null) {
                 return fences.awaitVerdict(found);
             } else if (!isKept) {
-                throw mayNotWrite("A takeover of the table is unfinished");
+                throw LedgerlineException.busy(
+                        "A takeover of the table is unfinished, and this command may not write to"
+                                + " the store. Try again, or first read the table once with the right to write.");
             }
             return true;
         }
     }
 
-    /**
-     * No wait can take the place of the record, since the sequencer's clocks may stand still.
-     *
-     * @return false if this command may not write, and the sequencer has confirmed {@code found} after all
-     */
-    private boolean end(Term term, TableState found) {
+    /** A store that takes no record of the end, such as a full one, is still read. */
+    private boolean end(Term term) {
         try {
-            return room.spendOn(() -> {
-                liveness.end(term);
-                return true;
-            });
-        } catch (StoreException e) {
-            requireDeniedToCommand(e);
-        }
-        for (long sinceNanos = platform.nanoTime(); !hasMilestone(found); platform.sleep(LOOKS_APART)) {
-            if (platform.nanoTime() - sinceNanos > QUIET.toNanos()) {
-                throw mayNotWrite("The table's sequencer has not confirmed its last write");
+            liveness.end(term);
+        } catch (StoreException unrecorded) {
+            try {
+                liveness.endWithoutRecord(term, unrecorded);
+            } catch (StoreException e) {
+                requireDeniedToCommand(e);
             }
+            // By then the sequencer has confirmed the slot, or gives no word.
+            platform.sleep(Sequencer.WORD_LASTS.plus(MARGIN));
         }
-        return false;
-    }
-
-    private static LedgerlineException mayNotWrite(String state) {
-        return LedgerlineException.busy(state + ", and this command may not write to the store."
-                + " Try again, or first read the table once with the right to write.");
+        return true;
     }
 
     private void requireDeniedToCommand(StoreException e) {

@@ -194,9 +194,6 @@ final class Pipeline {
             confirmed = LogCheck.lastOf(flight.draft.result());
             reached = LogCheck.milestoneOf(flight.draft.result());
             if (flight.copy != null) {
-                if (flight.isYoungerThan(Sequencer.WORD_LASTS)) {
-                    milestones.copyDates().notePrompt(flight.copy.slot());
-                }
                 milestones.noteConfirmed(flight.copy);
             }
             recent.add(confirmed.number(), flight.bytes());

@@ -21,15 +21,11 @@ final class ProbeBackoff {
     /** A slot that a full store refuses is never confirmed. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(8);
 
-    /** A sequencer that has given no word for this long may have died, and then confirms nothing. */
-    private static final Duration SILENCE = Duration.ofSeconds(1);
-
     private static final Duration POLL = Duration.ofMillis(50);
 
     private final Platform platform;
     private final IoScheduler io;
     private volatile long restsUntilNanos;
-    private volatile long wordNanos;
 
     // Guarded by this.
     private long askedNanos;
@@ -40,7 +36,6 @@ final class ProbeBackoff {
         this.io = io;
         this.restsUntilNanos = platform.nanoTime();
         this.askedNanos = restsUntilNanos;
-        this.wordNanos = restsUntilNanos;
     }
 
     void time(Runnable probe) {
@@ -52,9 +47,6 @@ final class ProbeBackoff {
 
     /** An overdue slot that has been confirmed shows that writes are slow, but do not hang. */
     synchronized void note(LogEnd end) {
-        if (end.isKnown()) {
-            wordNanos = platform.nanoTime();
-        }
         if (overdue != null && end.confirmed() > overdue.confirmed()) {
             rest(LONGEST_WAIT.toNanos());
             overdue = null;
@@ -74,22 +66,15 @@ final class ProbeBackoff {
                 && (nowNanos - restsUntilNanos < 0 || io.slowReadNanos() > 0);
     }
 
-    /** Waits while the read {@code isLacking} slots, is held back, and the sequencer answers. The waiting reads take turns to {@code ask} for them. */
+    /** Waits while the read {@code isLacking} slots and is held back. The waiting reads take turns to {@code ask} for them. */
     void await(long sinceNanos, BooleanSupplier isLacking, Runnable ask) {
-        long startNanos = platform.nanoTime();
-        while (isLacking.getAsBoolean() && holdsBack(sinceNanos) && !hasBeenSilentSince(startNanos)) {
+        while (isLacking.getAsBoolean() && holdsBack(sinceNanos)) {
             if (takeTurnToAsk()) {
                 ask.run();
             } else {
                 platform.sleep(POLL);
             }
         }
-    }
-
-    /** Nobody asks it while the read waits for its proof, so that time does not count. */
-    private boolean hasBeenSilentSince(long startNanos) {
-        long nowNanos = platform.nanoTime();
-        return Math.min(nowNanos - startNanos, nowNanos - wordNanos) >= SILENCE.toNanos();
     }
 
     private synchronized boolean takeTurnToAsk() {

@@ -69,7 +69,7 @@ public final class Sequencer {
     // Guarded by this, which is never held across a call to the store or to a proposal.
     private final Deque<Ticket> queue = new ArrayDeque<>();
     private final Pipeline pipeline;
-    private boolean drafting;
+    private boolean drafting = true;
     private boolean ended;
     private boolean isDraining;
     private boolean hasSentItsEnd;
@@ -101,6 +101,14 @@ public final class Sequencer {
             Envelope.SLOT.seal(draft.toSlot(0, state.slot()));
         }
         return !draft.isEmpty();
+    }
+
+    /** Until this is called, proposals only wait. */
+    void open() {
+        synchronized (this) {
+            drafting = false;
+        }
+        goOn();
     }
 
     public long term() {

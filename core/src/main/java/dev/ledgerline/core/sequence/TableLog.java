@@ -15,7 +15,6 @@ import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.proof.SetBackCheck;
 import dev.ledgerline.core.store.RetentionClock;
-import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.tenure.Tenures;
 import java.util.function.Function;
@@ -60,7 +59,7 @@ public record TableLog(
         Leadership leadership = new Leadership();
         Versions versions = new Versions(log, roots, new StoreDates(storage.store(), clock), clock);
         SetBackCheck setBack = new SetBackCheck(storage, binding.placement().folder(root), versions.witnesses());
-        Head head = new Head(storage, log, history, leadership, setBack, tenures, new RoomForReads(root));
+        Head head = new Head(storage, log, history, leadership, setBack, tenures);
         return new TableLog(
                 binding.name(),
                 storage,

@@ -101,7 +101,7 @@ final class TailReader {
         check.requireRunning();
         TableState end;
         try {
-            end = check.mending(() -> known.slot() < 0 ? load(known) : readOn(known, word));
+            end = known.slot() < 0 ? load(known) : readOn(known, word);
         } catch (CorruptException e) {
             // People remove a dropped table's folder.
             log.binding().requireInForce();

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
@@ -81,12 +82,12 @@ public final class Takeover {
 
     /** Tries to become the sequencer, unless that has changed since {@code seen}. */
     public void attempt(TableState seen, String address) {
-        unlessSettled(seen, () -> succeed(seen.sequencer(), address, head.look()));
+        unlessSettled(seen, () -> succeed(seen.sequencer(), address, head.look(), Runnable::run));
     }
 
     /** The same for a term's one chosen heir, who expects no rival, and so reads the log only once. */
     public void inherit(TableState seen, String address) {
-        asHeir(seen, () -> succeed(seen.sequencer(), address, seen));
+        asHeir(seen, () -> succeed(seen.sequencer(), address, seen, platform::start));
     }
 
     /**
@@ -97,15 +98,15 @@ public final class Takeover {
         asHeir(seen, () -> {
             head.check().requireRunning();
             seen.features().requireWritable();
-            liveness.lookAtOwnTenure();
+            head.check().together(liveness::lookAtOwnTenure, log.copyWatch()::look);
             Entry.Fence fence = fenceAfter(seen, liveness.newTenuredTerm(), address);
             asked.accept(fence);
             head.passEndOf(Objects.requireNonNull(seen.sequencer()));
             TableState known = log.terms().newest() > head.peek().termOrdinal() ? head.probe() : head.peek();
             if (fence.equals(known.sequencer())) {
-                lead(fence, known);
+                lead(new Sequencer(storage, log, head, leadership, fence, known), known, platform::start);
             } else {
-                succeed(seen.sequencer(), address, known);
+                succeed(seen.sequencer(), address, known, platform::start);
             }
         });
     }
@@ -125,7 +126,7 @@ public final class Takeover {
         if (next.ordinal() == own.ordinal() + 1 && head.check().requireBase(LogCheck.lastOf(head.peek()))) {
             own.finishWith(end -> IoClass.LOG.run(() -> {
                 if (head.fences().write(end, next)) {
-                    head.passFence(head.behindFence(end));
+                    head.passFence(end);
                 }
             }));
         }
@@ -191,7 +192,7 @@ public final class Takeover {
     }
 
     private void renew(Entry.Fence own) {
-        inTurn(() -> succeed(own, own.address(), head.look()));
+        inTurn(() -> succeed(own, own.address(), head.look(), Runnable::run));
     }
 
     /** Records how far the log has reached, if this process leads and the log has moved. The first copy of a term states its fence. */
@@ -292,7 +293,7 @@ public final class Takeover {
         log.binding().yieldTo(newest.successor());
     }
 
-    private void succeed(Entry.@Nullable Fence predecessor, String address, TableState seen) {
+    private void succeed(Entry.@Nullable Fence predecessor, String address, TableState seen, Executor lastStep) {
         head.check().requireRunning();
         yieldToSealIn(seen);
         seen.features().requireWritable();
@@ -309,7 +310,8 @@ public final class Takeover {
                             found.set(endOfTerm.find(seen));
                         },
                         () -> new VacuumWitnesses(storage.store()).ensureOne(seen),
-                        liveness::lookAtOwnTenure);
+                        liveness::lookAtOwnTenure,
+                        log.copyWatch()::look);
         TableState end = found.get();
         Entry.Fence fence = end == null
                 ? null
@@ -319,7 +321,11 @@ public final class Takeover {
             yieldToSeal();
             return;
         }
-        lead(fence, head.behindFence(end));
+        TableState fenced = head.passFence(end);
+        if (fenced.slot() == 0) {
+            log.copyWatch().look();
+        }
+        lead(new Sequencer(storage, log, head, leadership, fence, fenced), fenced, lastStep);
     }
 
     /** Ends the last term. In format 4 it returns the new one, whose marker comes first: a store that takes no write then costs the old term nothing. */
@@ -343,18 +349,31 @@ public final class Takeover {
         }
     }
 
-    /** If the store fails here, the term is never led, and the next takeover follows it. */
-    private void lead(Entry.Fence fence, TableState fenced) {
-        head.admit(fenced);
-        if (log.terms().newest() > fence.ordinal()) {
-            liveness.noteGone(fence);
-        }
-        if (!fenced.hasTenure()) {
-            head.check().addMilestone(fenced);
-        }
-        head.passFence(fenced);
-        leadership.begin(new Sequencer(storage, log, head, leadership, fence, fenced));
+    /**
+     * Only writes must wait for the last step. Whoever found a loss before the fence could not end this term, and has only left a
+     * notice. In format 4 it has ended the marker, but there the fence needs a milestone.
+     */
+    private void lead(Sequencer sequencer, TableState fenced, Executor lastStep) {
+        leadership.begin(sequencer);
         announce();
+        try {
+            lastStep.execute(() -> {
+                try {
+                    IoClass.LOG.run(() -> {
+                        if (fenced.hasTenure()) {
+                            head.check().tryToHeedLosses();
+                        } else {
+                            head.check().addMilestone(fenced);
+                        }
+                    });
+                } finally {
+                    sequencer.open();
+                }
+            });
+        } catch (RuntimeException | Error e) {
+            leadership.end(sequencer.term());
+            throw e;
+        }
     }
 
     /** Ends the term of {@code seen}. One of a tenure that has resigned writes no more, and needs no record. */

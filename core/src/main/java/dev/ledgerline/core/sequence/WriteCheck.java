@@ -69,7 +69,7 @@ final class WriteCheck {
      * @throws CorruptException if the log lacks the slot that was {@code confirmed} when this one was sent
      */
     boolean isInLog(SlotId confirmed, TableState result, Runnable write) {
-        return leadsAfter(confirmed, write) || isKeptByNextFence(result);
+        return leadsAfter(confirmed, write) || awaitVerdict(result);
     }
 
     /** For an answer that wrote nothing. Whether no other term has begun. */
@@ -115,23 +115,6 @@ final class WriteCheck {
         if (refuted.contains(Question.HAS_OWN_FENCE)) {
             check.require(fence);
         }
-    }
-
-    /**
-     * That fence may have taken the place of a lost one, or be lost itself. So the catalog must know of no other history, and
-     * must state the slot before the fence is read again. Whoever writes another fence then finds the statement.
-     */
-    private boolean isKeptByNextFence(TableState result) {
-        boolean isKept = awaitVerdict(result);
-        check.heedNotices();
-        if (isKept) {
-            log.storeStandIns();
-            log.milestones().add(LogCheck.milestoneOf(result));
-            if (!head.fences().awaitVerdict(result)) {
-                throw log.lacks(LogCheck.lastOf(result));
-            }
-        }
-        return isKept;
     }
 
     private boolean awaitVerdict(TableState result) {

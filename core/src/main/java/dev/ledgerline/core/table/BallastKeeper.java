@@ -1,28 +1,23 @@
 package dev.ledgerline.core.table;
 
-import dev.ledgerline.core.cluster.members.Members;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Ballast;
-import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.store.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Keeps room in the store for reads, for takeovers, and for vacuum's claim of the largest run of removal records. One thread at a time. */
+/** Keeps room in the store for takeovers, and for vacuum's claim of the largest run of removal records. One thread at a time. */
 final class BallastKeeper {
     private static final Duration RESTORE_EVERY = Duration.ofMinutes(1);
 
     private final Store root;
     private final Platform platform;
     private final OpenTables tables;
-    private final Members members;
     private long nextNanos;
-    private int keptPieces;
 
-    BallastKeeper(Store root, Platform platform, OpenTables tables, Members members) {
-        this.members = members;
+    BallastKeeper(Store root, Platform platform, OpenTables tables) {
         this.root = root;
         this.platform = platform;
         this.tables = tables;
@@ -30,10 +25,7 @@ final class BallastKeeper {
     }
 
     void restoreIfDue() {
-        // The other members may have as many.
-        int pieces = RoomForReads.piecesFor(
-                (long) tables.all().size() * members.all().size());
-        if (platform.nanoTime() - nextNanos < 0 && pieces <= keptPieces) {
+        if (platform.nanoTime() - nextNanos < 0) {
             return;
         }
         List<TableState> led = tables.all().stream()
@@ -50,8 +42,6 @@ final class BallastKeeper {
                             .mapToLong(run -> run.ref().bytes())
                             .max()
                             .orElse(0));
-            keptPieces = pieces;
-            new RoomForReads(root).restore(pieces);
         }
     }
 }

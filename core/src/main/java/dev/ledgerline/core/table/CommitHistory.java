@@ -114,25 +114,24 @@ final class CommitHistory {
     }
 
     private CommitInfo creationInfo(TableState head) {
-        long loggedMillis = table.log().require(head.createdSlot()).timeMillis();
+        Instant time =
+                Instant.ofEpochMilli(table.log().require(head.createdSlot()).timeMillis());
         return new CommitInfo(
-                        0,
-                        Instant.ofEpochMilli(loggedMillis),
-                        "create",
-                        null,
-                        null,
-                        0,
-                        0,
-                        false,
-                        0,
-                        0,
-                        null,
-                        CommitKind.CREATE,
-                        false,
-                        CommitEffect.NONE,
-                        null,
-                        null)
-                .withTime(Instant.ofEpochMilli(table.versions().creationMillis(head.createdSlot(), loggedMillis)));
+                0,
+                time,
+                "create",
+                null,
+                null,
+                0,
+                0,
+                false,
+                0,
+                0,
+                null,
+                CommitKind.CREATE,
+                false,
+                CommitEffect.NONE,
+                null);
     }
 
     private List<Run> open(List<RunRef> refs) {

@@ -76,23 +76,16 @@ public final class Ledger implements AutoCloseable {
     private final PeerRequests peerRequests;
     private final MemberCaches caches;
     private final Resignation resignation;
-    private final boolean requiresFiles;
 
     public Ledger(Store root, Resources resources, Peers peers) {
         this(root, resources, peers, ReadProof.STORE);
     }
 
     public Ledger(Store root, Resources resources, Peers peers, ReadProof proof) {
-        this(root, resources, peers, proof, TableProperties.requireFilesByDefault());
-    }
-
-    /** @param requiresFiles for the tables that it creates, unless their definitions say */
-    public Ledger(Store root, Resources resources, Peers peers, ReadProof proof, boolean requiresFiles) {
-        this.requiresFiles = requiresFiles;
         this.root = root;
         this.resources = resources;
         this.planner = new Planner(resources);
-        this.members = new Members(root, resources.platform(), peers::self, peers);
+        this.members = new Members(root, resources.platform(), peers::self, peers::greet);
         StoreProbe probe = new StoreProbe(resources.platform(), members.id());
         this.catalog = new Catalog(root, resources);
         this.clock = TableLog.newClock(root, resources);
@@ -121,7 +114,7 @@ public final class Ledger implements AutoCloseable {
         this.discovery = new TableDiscovery(resources.platform(), catalog, tables, members, schedule);
         this.spreading = new Spreading(resources.platform(), tables, shares);
         this.leases = new TableLeases(tables, schedule);
-        this.ballast = new BallastKeeper(root, resources.platform(), tables, members);
+        this.ballast = new BallastKeeper(root, resources.platform(), tables);
         this.peerRequests = new PeerRequests(tables, members, peers);
         this.caches = new MemberCaches(members, peers, resources);
         this.resignation = new Resignation(resources, tables, new ChangeNotes(root));
@@ -167,11 +160,8 @@ public final class Ledger implements AutoCloseable {
         Platform platform = resources.platform();
         String request = "create " + new String(Json.toBytes(definition), StandardCharsets.UTF_8);
         String mark = key != null && key.startsWith(TableInfo.AWAITS_ROWS) ? TableInfo.AWAITS_ROWS : "";
-        // Spark's bundle of 0.5.0 knows a table that it is to fill by an equal definition. Its first commit settles
-        // that one.
-        TableDefinition stored = mark.isEmpty() ? definition.requiringFiles(requiresFiles) : definition;
         String fresh = mark + new UUID(platform.randomLong(), platform.randomLong());
-        String id = names.create(names.keyOf(requireName(name), request, key), fresh, stored);
+        String id = names.create(names.keyOf(requireName(name), request, key), fresh, definition);
         return new Table(name, id, null, finder, names);
     }
 

@@ -16,6 +16,7 @@ import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.keyset.KeySets;
 import dev.ledgerline.core.keyset.NarrowedFiles;
 import dev.ledgerline.core.log.Entry;
+import dev.ledgerline.core.log.Receipt;
 import dev.ledgerline.core.log.snapshot.Snapshot;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
@@ -302,16 +303,15 @@ public final class Merges {
         misplaced.requireNone(result, Objects.requireNonNull(table.pin()).isGiven());
         TableState state = table.head().peek();
         MergeObjects objects = new MergeObjects(storage, merge);
-        Results results = new Results(table);
         if (Folds.willTake(state, merge, result)) {
-            TaskResult found = results.lookUp(result).leftToFold();
-            return () -> objects.writeResult(task, results.lookForFiles(found), inlineIds, adds -> null);
+            TaskResult found = new Results(table).lookUp(result).leftToFold();
+            return () -> objects.writeResult(task, found, inlineIds, adds -> null);
         } else if (result.adds().size() == 1) {
             // Several runs become one as they are stored.
             IndexAhead.ahead(storage, planner, state, result.adds());
         }
-        TaskResult found = results.lookUp(result);
-        return () -> objects.writeResult(task, results.lookForFiles(found), inlineIds, this::indexForAll);
+        TaskResult found = new Results(table).lookUp(result);
+        return () -> objects.writeResult(task, found, inlineIds, this::indexForAll);
     }
 
     private ResultIndexes.@Nullable Stored indexForAll(RunRef adds) {
@@ -336,7 +336,7 @@ public final class Merges {
                 ? recovery.around(
                                 state,
                                 table::current,
-                                head -> Optional.ofNullable(MergeTracker.answerOf(table, head, merge, stated)))
+                                head -> Optional.ofNullable(MergeTracker.answerOf(table, head, merge)))
                         .orElse(null)
                 : null;
         if (version != null) {
@@ -366,20 +366,17 @@ public final class Merges {
     /** The same with an epoch. If that is skipped, the merge ends without a version, as does every repeat. */
     public CommitResult commitEpoch(String id, CommitOptions stated, String app, long epoch) {
         CommitRequest.requireShort("app", app);
-        CommitOptions numbered = stated.withEpoch(app, epoch);
-        CommitRequest.requireFitFingerprint(numbered);
-        long version = commit(id, numbered);
+        long version = commit(id, stated.withEpoch(app, epoch));
         return LedgerlineException.afterWriting("The merge was answered with version " + version, () -> {
             TableState state = table.current();
-            CommitResult result = recovery.around(
-                            state,
-                            table::current,
-                            head -> Optional.ofNullable(MergeTracker.resultOf(table, head, parse(id))))
+            KeySearch search = new KeySearch(storage, CommitRequest.keyOfMerge(parse(id)));
+            Receipt receipt = recovery.around(
+                            state, table::current, head -> Optional.ofNullable(search.findIn(head.layout())))
                     .orElseThrow(() -> LedgerlineException.busy("its key has been forgotten."));
             if (state.merge(parse(id)).isPresent()) {
                 endSkipped(id);
             }
-            return result;
+            return receipt.answer();
         });
     }
 
@@ -411,13 +408,13 @@ public final class Merges {
         }
     }
 
-    /** The newest state, in which the merge is open, committed or skipped. */
+    /** The newest state, in which the merge is open or committed. */
     private TableState requireKnown(RunId merge) {
         return recovery.around(() -> requireKnown(table.current(), merge));
     }
 
     private TableState requireKnown(TableState state, RunId merge) {
-        if (state.merge(merge).isEmpty() && MergeTracker.resultOf(table, state, merge) == null) {
+        if (state.merge(merge).isEmpty() && MergeTracker.versionOf(table, state, merge) == null) {
             throw MergeTracker.notOpen(merge);
         }
         return state;

@@ -367,7 +367,7 @@ final class NameChanges {
         if (!new FolderLogs(placement.folder(root)).shutOutOldFormats()) {
             return place(name, last, hasRoot);
         }
-        LateDeletes.outwait(root, placement, resources.platform());
+        LateDeletes.outwait(root, resources.platform());
         return placement;
     }
 

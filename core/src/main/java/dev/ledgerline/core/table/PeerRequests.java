@@ -18,7 +18,7 @@ record PeerRequests(OpenTables tables, Members members, Peers peers) {
                     .ifPresent(table -> table.activity().holdAwake(TableShares.CALL_LASTS));
             return Pending.done(request);
         }
-        byte[] opinion = tables.isLoaded(name) ? null : Router.secondOpinion(peers, members, name, request);
+        byte[] opinion = tables.isLoaded(name) ? null : Router.secondOpinion(peers, name, request);
         if (opinion != null) {
             return Pending.done(opinion);
         }

@@ -78,10 +78,7 @@ final class Repeats {
         columns = Objects.requireNonNullElse(columns, head.definition());
         return new Reading(
                 asStated(schemaFor(earlier, columns, head.features()), options.schemaVersion()),
-                earlier != null
-                                && earlier.outcome().sent() == null
-                                && hasOneReading(earlier, head.features())
-                                && hadOneSchema(head, earlier)
+                earlier != null && earlier.outcome().sent() == null && hadOneSchema(head, earlier)
                         ? Sent.ANY_SCHEMA
                         : columns.schemaId());
     }
@@ -103,11 +100,6 @@ final class Repeats {
         return outcome instanceof Outcome.Committed && !features.hasKeys()
                 ? ActionSchema.ofRepeatWithoutKeys(columns)
                 : ActionSchema.ofRepeatWithoutChecksums(columns);
-    }
-
-    /** Once a table has keys or checksums, such a field of an old commit may have been either parsed or skipped. */
-    private static boolean hasOneReading(Receipt earlier, Features features) {
-        return earlier.outcome() instanceof Outcome.Unstated || !(features.hasKeys() || features.hasChecksums());
     }
 
     /** For a receipt of an earlier format, which does not tell by which columns its commit was read. */

@@ -9,7 +9,6 @@ import dev.ledgerline.api.IndexReport;
 import dev.ledgerline.api.KeyProgress;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Position;
-import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.UpkeepStatus;
@@ -37,7 +36,6 @@ import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.TableResolver.Served;
 import dev.ledgerline.core.upkeep.erasure.Erasure;
@@ -130,11 +128,6 @@ public final class Table {
         return id == null ? resolver.serving(on -> on.table().current().id()) : id;
     }
 
-    /** By which every period that decides an answer or a delete goes. */
-    public RetentionClock clock() {
-        return resolver.resolved().table().clock();
-    }
-
     /** Where its data files lie. */
     public Store folder() {
         return resolver.resolved().table().dataFiles();
@@ -171,8 +164,7 @@ public final class Table {
                 head.sequencerAddress(),
                 state.files().runs().size(),
                 state.epochNumbers(),
-                millis == state.timeMillis() ? null : Instant.ofEpochMilli(state.timeMillis()),
-                !head.hasTenure() && !head.features().hasChecksums());
+                millis == state.timeMillis() ? null : Instant.ofEpochMilli(state.timeMillis()));
     }
 
     /** Counts the files here, and has the rest from the sequencer if that answers. */
@@ -495,7 +487,7 @@ public final class Table {
     }
 
     /** Each step waits up to {@code patience} for others who hold an earlier version. */
-    public Erasure erasure(MemberCaches caches, Duration patience, Sender sender) {
+    public Erasure erasure(MemberCaches caches, Duration patience) {
         Served on = resolver.resolvedOnce();
         return new Erasure(
                 on.shared().root(),
@@ -507,10 +499,7 @@ public final class Table {
                 patience,
                 author -> commit(
                         Change.EMPTY,
-                        CommitOptions.NONE
-                                .withOperation(ErasureStep.OPERATION)
-                                .withAuthor(author)
-                                .withSender(sender)));
+                        CommitOptions.NONE.withOperation(ErasureStep.OPERATION).withAuthor(author)));
     }
 
     TableLog log() {

@@ -26,7 +26,6 @@ import dev.ledgerline.core.upkeep.vacuum.Vacuum;
 import dev.ledgerline.core.upkeep.vacuum.VacuumSchedule;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -66,9 +65,6 @@ final class TableMaintenance {
     private final Map<String, Long> notBeforeNanos = new ConcurrentHashMap<>();
     private final AtomicLong failedRounds = new AtomicLong();
 
-    /** The kinds of work whose last try found the store full. */
-    private final Set<String> shortOfRoom = ConcurrentHashMap.newKeySet();
-
     /** Where the log stood when a takeover last found the store full. */
     private volatile long fullAtSlot = Long.MIN_VALUE;
 
@@ -105,13 +101,12 @@ final class TableMaintenance {
 
     /** Returns whether there was work. */
     boolean checkpoint() {
-        return ifLeadingWithRoom("checkpoint", leader -> leader.checkpointer().runDue());
+        return ifLeading("checkpoint", leader -> leader.checkpointer().runDue());
     }
 
     /** Returns whether there was work. */
     boolean compact(Compactor.Size lane) {
-        return ifLeadingWithRoom(
-                "compaction " + lane, leader -> leader.compactor().runDue(lane));
+        return ifLeading("compaction " + lane, leader -> leader.compactor().runDue(lane));
     }
 
     /** Returns whether there was work. */
@@ -121,17 +116,17 @@ final class TableMaintenance {
 
     /** Returns whether there was work. */
     boolean fillKeys() {
-        return ifLeadingWithRoom("filling of keys", leader -> leader.keyFiller().runDue());
+        return ifLeading("filling of keys", leader -> leader.keyFiller().runDue());
     }
 
     /** Returns whether there was work. */
     boolean index() {
-        return ifLeadingWithRoom("indexing", leader -> leader.indexing().runDue());
+        return ifLeading("indexing", leader -> leader.indexing().runDue());
     }
 
     /** Returns whether there was work. */
     boolean pack() {
-        return ifLeadingWithRoom("packing", leader -> IoClass.UPKEEP.call(leader.packer()::runDue));
+        return ifLeading("packing", leader -> IoClass.UPKEEP.call(leader.packer()::runDue));
     }
 
     void vacuum() {
@@ -356,25 +351,6 @@ final class TableMaintenance {
                 failedRounds.get(),
                 findings.used(),
                 findings.lost());
-    }
-
-    /** For work whose failed tries leave runs behind, which would use up the room that was made in order to free the store. */
-    private boolean ifLeadingWithRoom(String kind, Predicate<Leader> work) {
-        return ifLeading(kind, leader -> {
-            if (shortOfRoom.contains(kind) && !Ballast.isRoomSpare(root)) {
-                rest(kind, REST_AFTER_FAILURE);
-                return false;
-            }
-            shortOfRoom.remove(kind);
-            try {
-                return work.test(leader);
-            } catch (LedgerlineException e) {
-                if (StoreException.tellsOfFullStore(e)) {
-                    shortOfRoom.add(kind);
-                }
-                throw e;
-            }
-        });
     }
 
     private boolean ifLeading(String kind, Predicate<Leader> work) {

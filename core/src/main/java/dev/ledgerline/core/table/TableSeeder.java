@@ -49,7 +49,6 @@ public final class TableSeeder {
                         resources.slotsAhead(),
                         resources.largeSlots(),
                         resources.restores(),
-                        resources.indexBundles(),
                         resources.disk(),
                         resources.io()));
         return new TableSeeder(clock, ledger, ledger.create(name, definition));

@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -30,15 +29,13 @@ public final class Tenure {
     private final RecentCheck recentLook;
 
     /** The last records for whose terms no read can rest on the witnesses any more. */
-    private volatile Known released = Known.NONE;
+    private volatile Known released = new Known(Ending.NONE, Ending.NONE);
 
     /** A tenure, and the witnesses that each of its series names. */
     record Witnessed(long tenure, List<Witness> witnesses) {}
 
-    /** The newest record of each series, and how often they have lacked one. A damaged one counts as none. */
-    private record Known(Ending first, Ending mirror, long losses) {
-        static final Known NONE = new Known(Ending.NONE, Ending.NONE, 0);
-
+    /** The newest record of each series. A damaged one counts as none. */
+    private record Known(Ending first, Ending mirror) {
         boolean ends(long term) {
             return first.ends(term) && mirror.ends(term);
         }
@@ -78,17 +75,10 @@ public final class Tenure {
         return first.holds(term) && mirror.holds(term);
     }
 
-    /** Whether the store shows that nothing can prove the term any more. */
+    /** Whether it is known that nothing can prove the term any more. Reads nothing. */
     public boolean hasEnded(long term) {
-        if (!known().ends(term)) {
-            look();
-        }
-        if (!known().ends(term)) {
-            return false;
-        }
-        AtomicBoolean lasts = new AtomicBoolean();
-        inBoth(series -> lasts.compareAndSet(false, !series.hasEnded(term)));
-        return !lasts.get() && (!known().hasWitnesses() || released().ends(term));
+        Known known = known();
+        return known.hasWitnesses() ? released.ends(term) : known.ends(term);
     }
 
     /** For how long whoever ends one of its terms may have to wait for the witnesses. Reads nothing. */
@@ -96,9 +86,9 @@ public final class Tenure {
         return known().hasWitnesses() ? RecentCheck.OUTLASTED_AFTER : Duration.ZERO;
     }
 
-    /** Whether either series has lost a record, or its newest is damaged, which stops its terms though nobody has set out to. Reads nothing. */
+    /** Whether the newest record of either series is damaged, which stops its terms though nobody has set out to. Reads nothing. */
     public boolean isDamaged() {
-        return first.known() == null || mirror.known() == null || known().losses > 0;
+        return first.known() == null || mirror.known() == null;
     }
 
     /** Whether it is worth beginning a term in. Reads nothing. */
@@ -111,7 +101,7 @@ public final class Tenure {
         return Collections.max(List.of(first.sinceEnd(), mirror.sinceEnd()));
     }
 
-    /** Learns of all records that were stored before this call. As a rule it takes one round of two to four small requests. */
+    /** Learns of all records that were stored before this call. As a rule it takes two small requests. */
     public void look() {
         inBoth(Series::look);
     }
@@ -126,8 +116,7 @@ public final class Tenure {
     /** Ends all its terms. Of the threads that ask for that, one writes. */
     public void end() {
         inBoth(Series::end);
-        Known free = released();
-        if (!free.first.endsAll() || !free.mirror.endsAll()) {
+        if (!released.first.endsAll() || !released.mirror.endsAll()) {
             awaitRelease();
         }
     }
@@ -135,15 +124,9 @@ public final class Tenure {
     /** Ends one term. Those that wait together share a record. */
     public void revoke(long term) {
         inBoth(series -> series.revoke(term));
-        if (!released().ends(term)) {
+        if (!released.ends(term)) {
             awaitRelease();
         }
-    }
-
-    /** Witnesses may have vouched again while a record was lost. */
-    private Known released() {
-        Known last = released;
-        return last.losses == known().losses ? last : Known.NONE;
     }
 
     /** The records are durable, so any later look finds them. Whoever reaches no witness lets the earlier looks run out. */
@@ -183,8 +166,14 @@ public final class Tenure {
     private Known known() {
         return new Known(
                 Objects.requireNonNullElse(first.known(), Ending.NONE),
-                Objects.requireNonNullElse(mirror.known(), Ending.NONE),
-                first.losses() + mirror.losses());
+                Objects.requireNonNullElse(mirror.known(), Ending.NONE));
+    }
+
+    /** See {@link Series#mend}. */
+    void mend() {
+        if (!first.mend() || !mirror.mend()) {
+            end();
+        }
     }
 
     private void inBoth(Consumer<Series> step) {

@@ -133,6 +133,13 @@ public final class Tenures {
         return current;
     }
 
+    /** For background work: see {@link Tenure#mend}. Does nothing for another process's. */
+    public void mend(long id) {
+        if (isOwn(id)) {
+            get(id).mend();
+        }
+    }
+
     public Platform platform() {
         return platform;
     }

@@ -73,7 +73,6 @@ public final class Verifier {
     private static VerifyReport verifyServed(TableLog table, Planner planner) {
         for (int attempt = 0; attempt < ATTEMPTS; ) {
             TableState logged = table.current();
-            table.head().mendLastSlots();
             TableState head = table.versions().owed(logged);
             long startSlot = head.slot() - ((head.slot() - head.firstSlot()) >> attempt);
             VerifyReport report;

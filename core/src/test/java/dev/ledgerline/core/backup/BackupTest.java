@@ -16,7 +16,6 @@ import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
 import dev.ledgerline.core.table.TablePins;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +25,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
     private static final Backup.Options ALLOW_MISSING = new Backup.Options(true, false);
@@ -137,8 +134,7 @@ class BackupTest {
 
         assertRefused(ErrorCode.NOT_FOUND, node::backup).hasMessageContaining("lapsed");
         assertThat(site.names("backups/t/manifests/")).isEmpty();
-        assertThat(new BackupFolder(site.store.under("backups/t"), node.resources.resources()).savedIndex())
-                .isEmpty();
+        assertThat(site.names("backups/t/progress/")).isEmpty();
     }
 
     @Test
@@ -286,41 +282,13 @@ class BackupTest {
         assertThat(site.backedUp()).isEqualTo(node.contents());
     }
 
-    @ParameterizedTest(name = "in a bucket: {0}")
-    @ValueSource(booleans = {false, true})
-    void inALargeBackupEveryCopyIsLookedFor(boolean isRemote) {
+    @Test
+    void inALargeBackupOneLostSampleHasAllCopiesLookedFor() {
         addMany(12_000);
         node.backup();
-        if (isRemote) {
-            node.store.dateListings();
-            node.store.moveFarAway();
-        }
-        List<String> copies = site.names("backups/t/data/");
+        site.objects().delete(site.names("backups/t/data/").subList(100, 110));
 
-        for (int lost = 100; lost < 104; lost++) {
-            site.objects().delete(List.of(copies.get(lost)));
-            assertThat(node.backup().copiedFiles()).isOne();
-        }
-        site.objects().truncate(copies.get(5000), 1);
-        assertThat(node.backup().copiedFiles()).isOne();
-    }
-
-    @Test
-    void aBackupOfAHistoryThatWasSetBackOvertakesNone() {
-        node.append("a");
-        try (Site setBack = site.fork()) {
-            node.append("lost-1", "lost-2").backup();
-            site.names(Site.BACKUPS)
-                    .forEach(name -> setBack.store.create(
-                            name, ByteBuffer.wrap(site.objects().read(name))));
-            setBack.clock.advance(Duration.ofSeconds(1));
-            Node later = setBack.start().append("b");
-            later.store.at(0, step -> step.isWrite() && step.name().startsWith(Site.BACKUPS), () -> later.append("c"));
-
-            later.backup();
-
-            assertThat(setBack.backedUp()).containsOnlyKeys("a", "b");
-        }
+        assertThat(node.backup().copiedFiles()).isEqualTo(10);
     }
 
     @Test

@@ -15,8 +15,6 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.RecoveryRequest;
-import dev.ledgerline.api.schema.DataType;
-import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.backup.Site.Node;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -433,12 +431,6 @@ class RecoverTest {
 
         importer.recover(REPLACE);
         assertThat(importer.info().root()).isNull();
-        TableDefinition recovered = importer.info().definition();
-        assertThat(recovered.nodes())
-                .filteredOn(column -> column.field().type() == DataType.Primitive.LONG)
-                .as("the columns that imported files may hold in 32 bits")
-                .isNotEmpty()
-                .allMatch(column -> recovered.history().widenedIds().contains(column.id()));
         assertThat(importer.contents()).isEqualTo(Map.of("old", "imported", "own", "rows of own"));
         assertThat(importer.entries()).noneMatch(entry -> entry.contains("root"));
         importer.removeEntry("old");

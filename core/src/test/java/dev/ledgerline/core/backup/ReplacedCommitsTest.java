@@ -65,8 +65,8 @@ class ReplacedCommitsTest {
                 ErrorCode.BUSY, () -> new Recover(node.copier(), REPLACE).run(served, NAME, recoveries::begin, id -> {
                     Store log = Placement.of(NAME, false, id).logFolder(served);
                     TableImage image = Prepared.in(log).image();
-                    log.delete(List.of(Placement.PREPARED));
-                    Envelope.PREPARED.create(log, Placement.PREPARED, new PreparedInFormat3(image));
+                    log.delete(List.of(Prepared.NAME));
+                    Envelope.PREPARED.create(log, Prepared.NAME, new PreparedInFormat3(image));
                     throw LedgerlineException.busy("The request is lost.");
                 }));
 

@@ -45,7 +45,7 @@ final class Site implements AutoCloseable {
     static final String BACKUPS = "backups";
     static final Duration RETENTION = Duration.ofSeconds(10);
     static final TableDefinition DEFINITION =
-            TableFixture.FILES_OPTIONAL.withCheckpointInterval(3).withRetention(RETENTION);
+            TableFixture.DEFINITION.withCheckpointInterval(3).withRetention(RETENTION);
     static final Backup.Options PLAIN = new Backup.Options(false, false);
     static final Recover.Options FREE = new Recover.Options(null, false, false);
     static final Recover.Options REPLACE = new Recover.Options(null, true, false);

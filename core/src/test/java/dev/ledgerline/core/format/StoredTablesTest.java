@@ -231,17 +231,17 @@ class StoredTablesTest {
     }
 
     @Test
-    void anEntryThatFormat1HasVacuumedNeedsItsFileUntilTheTableSaysOtherwise() {
+    void anEntryOldEnoughForFormat1ToHaveVacuumedNeedsItsFileInAnExemptTableToo() {
         MemoryStore store = SampleTable.unzip(Path.of("src/test/resources/formats/1.zip"));
-        SampleHistory.filesAt(NEWEST).keySet().forEach(path -> store.create("t/" + path, ByteBuffer.allocate(12)));
+        SampleHistory.filesAt(NEWEST).keySet().forEach(path -> store.create("t/" + path));
         try (SampleTable sample = SampleTable.open(store)) {
-            assertRefused(ErrorCode.CONFLICT, () -> sample.add(SampleTable.VACUUMED_FILE, 1))
-                    .hasMessageContaining("has no file");
-
             sample.table()
                     .alter(
                             new TableChange(List.of(), null, Map.of(TableProperties.REQUIRE_FILES, "false")),
                             CommitOptions.NONE);
+
+            assertRefused(ErrorCode.CONFLICT, () -> sample.add(SampleTable.VACUUMED_FILE, 1))
+                    .hasMessageContaining("earlier release's vacuum");
             assertThat(sample.add(9999, Instant.parse("2100-01-01T00:00:00Z").toEpochMilli()))
                     .isEqualTo(NEWEST + 2);
         }

@@ -98,7 +98,6 @@ final class Contention {
         String folder = (world.chance(50) ? Tenures.FOLDER : Tenures.MIRRORS)
                 + HexFormat.of().toHexDigits(tenure) + "/";
         List<String> before = world.store.objects().list(folder, "", 1);
-        world.truth.losingRecords.add(tenure);
         for (int waits = 0; waits < 10 * world.scenario.slotMillis(); waits++) {
             machine.sleep(Duration.ofMillis(1));
             List<String> newest = world.store.objects().list(folder, "", 1);

@@ -27,13 +27,13 @@ final class Damage {
     private final World world;
     private final MemoryStore objects;
     private final List<String> rebuildable = new ArrayList<>();
-    private final Map<String, Spoiled> spoiled = new HashMap<>();
+    private final Set<String> spoiled = new HashSet<>();
+    private final Map<String, Deleted> deleted = new HashMap<>();
     private final Set<String> neededByFloor = new HashSet<>();
     private final Set<List<Object>> creating = new HashSet<>();
     private long createdSlot;
 
-    /** @param content what the object held before */
-    private record Spoiled(String name, ByteBuffer content, boolean isDeleted) {}
+    private record Deleted(String name, ByteBuffer content) {}
 
     Damage(World world) {
         this.world = world;
@@ -84,16 +84,17 @@ final class Damage {
         if (!keys.isEmpty() && world.random.nextBoolean()) {
             names = keys;
         }
-        if (names.isEmpty() || neededByFloor.contains(victim) || spoiled.containsKey(victim)) {
+        if (names.isEmpty() || neededByFloor.contains(victim) || !spoiled.add(victim)) {
             return;
         }
         String name = names.get(0);
         int offset = world.random.nextInt((int) objects.size(name));
         world.scheduler.note("spoils " + name);
-        int harm = world.random.nextInt(3);
-        spoiled.put(victim, new Spoiled(name, ByteBuffer.wrap(objects.read(name)), harm == 0));
-        switch (harm) {
-            case 0 -> objects.delete(names);
+        switch (world.random.nextInt(3)) {
+            case 0 -> {
+                deleted.put(victim, new Deleted(name, ByteBuffer.wrap(objects.read(name))));
+                objects.delete(names);
+            }
             case 1 -> objects.truncate(name, offset);
             default -> objects.flipBit(name, offset);
         }
@@ -111,15 +112,15 @@ final class Damage {
     }
 
     /**
-     * A write that lands twice can bring an object back, byte for byte, also in the place of a damaged one. And a later term may write a deleted root
+     * A write that lands twice can bring a deleted object back, byte for byte. And a later term may write a deleted root
      * anew. What that names is checked like any other's.
      */
     private boolean isSpoiled(String victim) {
-        Spoiled harm = spoiled.get(victim);
-        byte[] now = harm == null ? null : objects.read(harm.name);
-        boolean isWrittenAgain = now != null
-                && ((harm.isDeleted && victim.startsWith("checkpoints/")) || harm.content.equals(ByteBuffer.wrap(now)));
-        return harm != null && !isWrittenAgain;
+        Deleted gone = deleted.get(victim);
+        byte[] now = gone == null ? null : objects.read(gone.name);
+        boolean isWrittenAgain =
+                now != null && (victim.startsWith("checkpoints/") || gone.content.equals(ByteBuffer.wrap(now)));
+        return spoiled.contains(victim) && !isWrittenAgain;
     }
 
     private Set<String> neededBy(String rootName) {

@@ -224,18 +224,7 @@ final class DurableLog {
 
     /** Whether reads may still take the word of the last slot's term. */
     boolean isMarked() {
-        return givesWord && (isUnended() || mayBeVouchedFor() || mayLoseItsOnlyEnd());
-    }
-
-    /** No process takes the term for ended before both series say so. */
-    private boolean mayLoseItsOnlyEnd() {
-        return world.truth.losingRecords.contains(tenure)
-                && Stream.of(Tenures.FOLDER, Tenures.MIRRORS)
-                        .anyMatch(series -> endingsIn(series).noneMatch(this::endsTerm));
-    }
-
-    private boolean endsTerm(Ending ending) {
-        return ending.endsAll() || ending.revoked().contains(term);
+        return givesWord && (isUnended() || mayBeVouchedFor());
     }
 
     /** Witnesses go on until one is released, which only the next fence shows. */
@@ -247,12 +236,10 @@ final class DurableLog {
     }
 
     private Stream<Ending> endings() {
-        return Stream.of(Tenures.FOLDER, Tenures.MIRRORS).flatMap(this::endingsIn);
-    }
-
-    private Stream<Ending> endingsIn(String series) {
         Store objects = world.store.objects();
-        return objects.list(series + HexFormat.of().toHexDigits(tenure) + "/", "", Integer.MAX_VALUE).stream()
+        return Stream.of(Tenures.FOLDER, Tenures.MIRRORS)
+                .flatMap(series ->
+                        objects.list(series + HexFormat.of().toHexDigits(tenure) + "/", "", Integer.MAX_VALUE).stream())
                 .map(record -> Envelope.TENURE.read(objects, record, Ending.class));
     }
 
@@ -265,7 +252,8 @@ final class DurableLog {
     private boolean isUnended() {
         Store objects = world.store.objects();
         if (tenure != null) {
-            return endings().noneMatch(this::endsTerm);
+            return endings()
+                    .noneMatch(ending -> ending.endsAll() || ending.revoked().contains(term));
         }
         String id = HexFormat.of().toHexDigits(term);
         return (!isLost || objects.size(termsFolder + "terms/" + id) >= 0)

@@ -1,16 +1,27 @@
 package dev.ledgerline.core.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ledgerline.api.At;
+import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.core.condition.Condition;
+import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.TableFixture;
+import dev.ledgerline.core.table.TableStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -18,6 +29,8 @@ import org.junit.jupiter.api.Test;
  * All reach each other, so no answer may disagree with another. {@code -Dseeds=1-10000} runs other seeds.
  */
 class LostSlotsSimulationTest {
+    private static final String SEEDS = System.getProperty("seeds", "1-60");
+
     private enum Loss {
         /** All that is newer than some earlier moment. */
         RESTORE,
@@ -28,8 +41,18 @@ class LostSlotsSimulationTest {
 
     @Test
     void noAnswerSplicesTwoHistoriesOrGoesBackAndTheTableStops() {
-        Map<String, Long> counts = Seeds.play("1-60", seed -> new Story(seed).play());
-        if (Seeds.areUsual()) {
+        String[] bounds = SEEDS.split("-", -1);
+        Map<String, Long> counts = new TreeMap<>();
+        LongStream.rangeClosed(Long.parseLong(bounds[0]), Long.parseLong(bounds[bounds.length - 1]))
+                .forEach(seed -> {
+                    try {
+                        counts.merge(new Story(seed).play(), 1L, Long::sum);
+                    } catch (AssertionError e) {
+                        throw new AssertionError("Seed " + seed + " failed: " + e.getMessage(), e);
+                    }
+                });
+        System.out.println("Seeds " + SEEDS + ": " + counts);
+        if (System.getProperty("seeds") == null) {
             assertThat(counts).containsKeys("RESTORE stopped", "SLOTS stopped", "FOLDER stopped");
         }
     }
@@ -38,11 +61,19 @@ class LostSlotsSimulationTest {
         private final Bench bench;
         private final List<Bench.Node> nodes = new ArrayList<>();
 
-        private final CheckedTable table = new CheckedTable(TableFixture.NAME);
+        /** The version that each path was acknowledged in. */
+        private final Map<String, Long> acknowledged = new HashMap<>();
+
+        private final Map<Bench.Node, Plan> lastServed = new HashMap<>();
+
+        private long newestAnswered;
 
         private boolean isLoaded = true;
         private boolean isDamaged;
+        private int files;
         private String ending = "";
+
+        private record Plan(long version, Set<String> paths) {}
 
         Story(long seed) {
             this.bench = new Bench(seed, seed % 2 == 0, this::latency);
@@ -64,8 +95,8 @@ class LostSlotsSimulationTest {
             List.of("a", "b", "c").forEach(address -> nodes.add(bench.start(address)));
             nodes.get(0).ledger.create(TableFixture.NAME, TableFixture.DEFINITION.withCheckpointInterval(10));
             for (Bench.Node node : nodes) {
-                repeat(node, 60, () -> table.commit(node));
-                repeat(node, 100, () -> table.read(node));
+                repeat(node, 60, () -> commit(node));
+                repeat(node, 100, () -> read(node));
                 repeat(node, 3000, () -> TableFixture.takeOver(node.ledger.table(TableFixture.NAME)));
                 repeat(node, 200, node.ledger::checkpointDue);
                 repeat(node, 300, node.ledger::tidy);
@@ -106,8 +137,8 @@ class LostSlotsSimulationTest {
             int stopped = 0;
             for (Bench.Node node : nodes) {
                 try {
-                    table.commit(node);
-                    table.read(node);
+                    commit(node);
+                    assertThat(read(node).paths()).containsAll(acknowledged.keySet());
                 } catch (LedgerlineException e) {
                     assertThat(e.detail()).contains("recover");
                     stopped++;
@@ -116,6 +147,60 @@ class LostSlotsSimulationTest {
             assertThat(stopped).as("coordinators that refuse the table").isIn(0, nodes.size());
 
             return stopped > 0;
+        }
+
+        private void commit(Bench.Node node) {
+            String path = "file-" + files++;
+            long before = seenBy(node);
+            long due = newestAnswered;
+            byte[] add =
+                    "{\"add\":{\"path\":\"%s\",\"size\":1}}\n".formatted(path).getBytes(UTF_8);
+            long version = node.ledger
+                    .table(TableFixture.NAME)
+                    .commitLines(add, add.length, CommitOptions.NONE)
+                    .version();
+            assertThat(version).as("the version of %s", path).isGreaterThan(before);
+            assertThat(acknowledged.values())
+                    .as("the versions acknowledged before")
+                    .doesNotContain(version);
+            assertThat(version).as("a version that is acknowledged").isGreaterThan(due);
+            acknowledged.put(path, version);
+            newestAnswered = Math.max(newestAnswered, version);
+        }
+
+        private Plan read(Bench.Node node) {
+            long before = seenBy(node);
+            long due = newestAnswered;
+            Plan plan = node.ledger
+                    .table(TableFixture.NAME)
+                    .readingAhead(
+                            At.newest(),
+                            view -> new Plan(
+                                    view.version(),
+                                    TableFixture.plan(node.ledger, view, Condition.ALL, KeyRange.ALL)
+                                            .keySet()));
+            assertThat(plan.version()).as("a version that is served").isGreaterThanOrEqualTo(before);
+            assertThat(plan.paths()).hasSize((int) plan.version());
+            assertThat(plan.paths())
+                    .containsAll(
+                            lastServed.getOrDefault(node, new Plan(0, Set.of())).paths());
+            assertThat(plan.paths().stream().map(acknowledged::get).filter(Objects::nonNull))
+                    .as("the versions of the files of one plan")
+                    .doesNotHaveDuplicates();
+            acknowledged.forEach((path, version) -> assertThat(plan.paths().contains(path))
+                    .as("whether version %d has %s of version %d", plan.version(), path, version)
+                    .isEqualTo(version <= plan.version()));
+            assertThat(plan.version()).as("a version that is served").isGreaterThanOrEqualTo(due);
+            lastServed.put(node, plan);
+            newestAnswered = Math.max(newestAnswered, plan.version());
+            return plan;
+        }
+
+        private static long seenBy(Bench.Node node) {
+            return node.ledger.status().stream()
+                    .mapToLong(TableStatus::version)
+                    .max()
+                    .orElse(0);
         }
 
         private void repeat(Bench.Node node, int meanPauseMillis, Runnable action) {

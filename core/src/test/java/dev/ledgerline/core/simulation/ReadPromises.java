@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.table.TableFixture;
+import dev.ledgerline.core.table.TableStatus;
 import java.util.Map;
 import java.util.Set;
 
@@ -42,9 +43,10 @@ final class ReadPromises {
         @Override
         public void afterStep() {
             for (Network.Coordinator coordinator : world.network.coordinators()) {
-                long version = TableFixture.knownVersion(coordinator.ledger());
-                if (version > world.truth.model.version()) {
-                    throw new AssertionError(coordinator.machine().address + " is at version " + version);
+                for (TableStatus table : coordinator.ledger().status()) {
+                    if (table.name().equals(TableFixture.NAME) && table.version() > world.truth.model.version()) {
+                        throw new AssertionError(coordinator.machine().address + " is at version " + table.version());
+                    }
                 }
             }
         }

@@ -25,7 +25,6 @@ final class Referee {
     private final Truth truth;
     private final List<Promise> promises;
     private long vacuumedVersion = -1;
-    private List<Long> followed = List.of();
 
     Referee(World world) {
         this.world = world;
@@ -53,7 +52,9 @@ final class Referee {
 
     void afterStep() {
         for (Network.Coordinator coordinator : world.network.coordinators()) {
-            truth.reveal(TableFixture.knownVersion(coordinator.ledger()));
+            coordinator.ledger().status().stream()
+                    .filter(table -> table.name().equals(TableFixture.NAME))
+                    .forEach(table -> truth.reveal(table.version()));
         }
         judge(Promise::afterStep);
     }
@@ -156,11 +157,6 @@ final class Referee {
 
     /** Brings the truth up to this moment. */
     void follow() {
-        List<Long> now = world.store.fingerprint();
-        if (now.equals(followed)) {
-            return;
-        }
-        followed = now;
         world.scheduler.guarded(() -> truth.follow(version -> ask(promise -> promise.landed(version))));
         world.scheduler.guarded(world.generations::follow);
     }

@@ -1,9 +1,11 @@
 package dev.ledgerline.core.simulation;
 
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.table.TableFixture;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -46,7 +48,7 @@ record Scenario(
         TableDefinition table = (hasKeys ? TableFixture.KEYED : TableFixture.DEFINITION)
                 .withCheckpointInterval(oneOf(random, 1, 2, 3, 5, 8))
                 .withRetention(Duration.ofSeconds(oneOf(random, 1, 1, 3, 8, 1800, 604_800)))
-                .requiringFiles(!isExempt)
+                .withProperties(isExempt ? Map.of(TableProperties.REQUIRE_FILES, "false") : Map.of())
                 .withKeyRetention(Duration.ofHours(3));
         Set<Fault> faults = new TreeSet<>(List.of(Fault.COLD_CACHE));
         Stream.of(Fault.values()).filter(fault -> random.nextBoolean()).forEach(faults::add);

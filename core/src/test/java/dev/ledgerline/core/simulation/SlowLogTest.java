@@ -26,7 +26,6 @@ class SlowLogTest {
     }
 
     @Test
-    @Timeout(1800) // Its backlog takes two minutes of computing, and far longer beside other modules.
     @KnownBug(value = "commits-backed-up-at-600m-files", failsWith = "requests refused")
     void soIsOneWhoseEveryRequestTakesOverTwoSeconds() {
         Result result = SlowLogLoad.run(new Pace(2500, 2500, 4));

@@ -40,7 +40,7 @@ class StoreRequestsTest {
     @ParameterizedTest(name = "remote: {0}")
     @CsvSource({"true,10,3", "false,11,11"})
     void aCommitThatNeedsItsFile(boolean remote, int requests, int roundTrips) {
-        definition = TableFixture.FILES_REQUIRED;
+        definition = TableFixture.DEFINITION;
 
         assertThat(costAt("sequencer", remote, 5, this::commit)).isEqualTo(new Cost(requests, 0, roundTrips));
     }

@@ -32,14 +32,14 @@ class TakeoverCostTest {
 
         assertThat(one.writes).isEqualTo(3);
         assertThat(many.writes).isEqualTo(2 + TABLES);
-        assertThat(one.roundTrips).isEqualTo(5);
-        assertThat(many.roundTrips).isEqualTo(7);
-        assertThat(many.requests).isLessThanOrEqualTo(TABLES * (one.requests - 4) + 8);
+        assertThat(one.roundTrips).isEqualTo(3);
+        assertThat(many.roundTrips).isEqualTo(3);
+        assertThat(many.requests).isLessThanOrEqualTo(TABLES * (one.requests - 2) + 2);
     }
 
     @Test
     void slotsThatTheHeirHasNotSeenTakeOneMore() {
-        assertThat(cost(false, 1, 3).roundTrips).isEqualTo(6);
+        assertThat(cost(false, 1, 3).roundTrips).isEqualTo(4);
     }
 
     @Test
@@ -76,6 +76,8 @@ class TakeoverCostTest {
                         .takeover()
                         .inherit(TableFixture.logOf(table).head().peek(), "heir"));
                 long tookNanos = heir.nanoTime() - startNanos;
+                // The last step holds up only writes.
+                heir.sleep(ROUND_TRIP.multipliedBy(3));
                 List<StoreStep> requests = steps.stream()
                         .filter(step -> REQUESTS.contains(step.kind()))
                         .toList();

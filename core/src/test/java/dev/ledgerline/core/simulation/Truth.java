@@ -32,9 +32,6 @@ final class Truth {
     static final Edit NO_ACTIONS = new Edit(Map.of(), Set.of());
 
     final Model model = new Model();
-    /** The tenures of which the store may lose a record. */
-    final Set<Long> losingRecords = new HashSet<>();
-
     final Damage damage;
     /** Data files with a delete that may land at any time. */
     final Set<String> doomed = new HashSet<>();

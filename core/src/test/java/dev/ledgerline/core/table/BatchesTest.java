@@ -11,7 +11,6 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.core.cluster.PeerUnreachableException;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.runtime.Pending;
-import dev.ledgerline.core.runtime.RequestContext;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.table.Model.Edit;
@@ -89,37 +88,6 @@ class BatchesTest {
         assertThat(versionsOf(backlog))
                 .isEqualTo(
                         LongStream.range(0, 70).map(i -> 3 + CALLS + i).boxed().toList());
-    }
-
-    @Test
-    void aCommitWhoseTimeRanOutAtTheFollowerIsNotMade() {
-        occupyAllCalls();
-        long endNanos = cluster.clock.nanoTime() + Duration.ofSeconds(2).toNanos();
-        RequestContext client = new RequestContext() {
-            @Override
-            public Duration timeLeft() {
-                return Duration.ofNanos(endNanos - cluster.clock.nanoTime());
-            }
-
-            @Override
-            public String account() {
-                return "writer";
-            }
-
-            @Override
-            public boolean hasClientLeft() {
-                return false;
-            }
-        };
-        byte[] lines = Edit.add("late", 1).jsonLines(true);
-        Pending<CommitResult> late =
-                follower.table().forRequestIn(client).beginCommit(lines, lines.length, CommitOptions.NONE);
-        cluster.clock.advance(Duration.ofSeconds(3));
-
-        releaseBatch().answer();
-
-        assertThat(sequencer.version()).isEqualTo(3);
-        assertRefused(ErrorCode.BUSY, late::finish);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.sequence.Head;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
@@ -133,6 +134,7 @@ class CatchUpTest {
     }
 
     @Test
+    @KnownBug(value = "waits-for-overdue-slots", failsWith = "questions to the sequencer")
     void aFollowerStopsAskingOnceTheSlotThatItWasToldOfIsOverdue() {
         Cluster.Node leader = cluster.startFarAway("leader");
         Cluster.Node follower = severalAnswersBehind(leader);
@@ -156,6 +158,7 @@ class CatchUpTest {
     }
 
     @Test
+    @KnownBug(value = "waits-for-overdue-slots", failsWith = "the read's wait")
     void aReadDoesNotGoOnWaitingForTheOverdueSlotOfASequencerThatHasDied() {
         Cluster.Node follower = following();
         sequencer.pauseAt(Kind.CREATE.of("log/"), () -> {

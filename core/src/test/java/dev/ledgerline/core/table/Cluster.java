@@ -24,12 +24,9 @@ import dev.ledgerline.core.sequence.Feed;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.sort.ChangeBuilder;
-import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.MemoryStore;
-import dev.ledgerline.core.store.RoomForReads;
 import dev.ledgerline.core.store.SimulatedCrash;
-import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
@@ -246,22 +243,6 @@ final class Cluster implements AutoCloseable {
                 .delete(store.objects().names().stream()
                         .filter(name -> name.contains("/0-reached"))
                         .toList());
-    }
-
-    /** Reserves room for so many tables. These processes can then store only as much as is deleted. */
-    void fillUp(int tables, Node... full) {
-        MemoryStore objects = store.objects();
-        Ballast.forAlter(objects).restore(0);
-        Ballast.forFreeing(objects).restore(0);
-        new RoomForReads(objects).restore(RoomForReads.piecesFor(tables));
-        long capacity = objects.totalBytes();
-        for (Node node : full) {
-            node.store.onEveryStep(step -> {
-                if (step.kind() == Kind.CREATE && objects.totalBytes() >= capacity) {
-                    throw new StoreException("Could not write " + step.name() + ": No space left on device");
-                }
-            });
-        }
     }
 
     String dataFile(String path) {

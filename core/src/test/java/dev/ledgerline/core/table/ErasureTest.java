@@ -12,7 +12,6 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MergeRequest;
-import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.UncommittedFiles;
@@ -63,7 +62,7 @@ class ErasureTest {
     }
 
     private static Erasure erasureBy(Node process) {
-        return process.table().erasure(process.ledger.caches(), PATIENCE, Sender.UNKNOWN);
+        return process.table().erasure(process.ledger.caches(), PATIENCE);
     }
 
     private static ErasureReport erase(Node process) {
@@ -431,7 +430,7 @@ class ErasureTest {
         node.table().renameTo("b", null);
         node.ledger.table("b").drop();
         node.ledger.create("b", Cluster.DEFINITION).renameTo("c", null);
-        Erasure erasure = node.ledger.table("c").erasure(node.ledger.caches(), PATIENCE, Sender.UNKNOWN);
+        Erasure erasure = node.ledger.table("c").erasure(node.ledger.caches(), PATIENCE);
 
         erasure.giveUpEarlier();
 

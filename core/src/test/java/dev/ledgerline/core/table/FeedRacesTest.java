@@ -3,11 +3,13 @@ package dev.ledgerline.core.table;
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
+import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreException;
@@ -142,15 +144,11 @@ class FeedRacesTest {
     }
 
     @Test
-    void aProbeServesAnUnconfirmedSlotFromAFullStoreOnlyWhileRoomIsKept() {
+    void aProbeServesAnUnconfirmedSlotFromAStoreThatTakesNoWrites() {
         sequencer.store.crashAt(0, Kind.CREATED.of("log/"));
         assertThatThrownBy(() -> sequencer.append(1)).isInstanceOf(SimulatedCrash.class);
-        Cluster.Node early = cluster.start();
-        failCreates(early, FULL);
-        assertRefused(ErrorCode.BUSY, early::version);
-
         Cluster.Node reader = cluster.start();
-        cluster.fillUp(1, reader);
+        failCreates(reader, isOldStore ? "The store failed." : FULL);
         assertThat(reader.version()).isEqualTo(2);
     }
 
@@ -158,9 +156,7 @@ class FeedRacesTest {
     void aCommandReadsAStoreInWhichItMayNotEndATermButACoordinatorDoesNot() {
         Cluster.Node command = cluster.start();
         command.store.onEveryStep(this::denyEnding);
-        sequencer.append(1);
-        sequencer.ledger.tidy();
-        assertThat(command.version()).isEqualTo(2);
+        assertThat(command.version()).isEqualTo(1);
 
         sequencer.append(1);
         follower.feedLink = delivery -> new byte[0];
@@ -187,21 +183,10 @@ class FeedRacesTest {
     }
 
     @Test
+    @KnownBug(value = "read-rested-on-the-sequencers-clock", failsWith = "the versions in the order served")
     void norByOneWhoseClocksStoodStill() {
+        assumeFalse(isOldStore);
         assertNotTakenBackAfterAFreeze(FULL, Duration.ZERO);
-    }
-
-    @Test
-    void aCommandThatMayNotWriteServesNoSlotThatSuchASequencerCouldTakeBack() {
-        Cluster.Node command = cluster.startWithOwnClock();
-        command.store.onEveryStep(this::denyEnding);
-        sequencer.pauseAt(Kind.CREATED.of("log/"), () -> assertRefused(ErrorCode.BUSY, command::version)
-                .hasMessageContaining("may not write"));
-
-        sequencer.append(1);
-        sequencer.ledger.tidy();
-
-        assertThat(command.version()).isEqualTo(2);
     }
 
     /** The sequencer is frozen once its slot has landed, and afterwards its wall clock alone is {@code noticed} ahead. */
@@ -209,11 +194,7 @@ class FeedRacesTest {
         Cluster.Node reader = cluster.startRemoteWithOwnClock("reader");
         reader.feedLink = frozen -> new byte[0];
         reader.proofLink = reader.feedLink;
-        if (failure.equals(FULL)) {
-            cluster.fillUp(1, reader);
-        } else {
-            failCreates(reader, failure);
-        }
+        failCreates(reader, failure);
         List<Long> served = new ArrayList<>();
         sequencer.pauseAt(Kind.CREATED.of("log/"), () -> {
             try {
@@ -362,6 +343,14 @@ class FeedRacesTest {
     }
 
     @Test
+    void aSlotThatACommandWithoutTheRightToEndATermServedIsNeverTakenBack() {
+        Cluster.Node command = cluster.start();
+        command.store.onEveryStep(this::denyEnding);
+
+        assertNeverTakenBack(command::version);
+    }
+
+    @Test
     void cleanupDeletesTheMarkerOfATakeoverThatCrashed() {
         assumeTrue(isOldStore);
         List<String> inForce = cluster.objects("terms/");
@@ -388,20 +377,14 @@ class FeedRacesTest {
         List<String> wanted = Stream.concat(ofTerm.stream(), Stream.of(".*/fence", "_catalog/t/\\d+", ".*/log/.*\\d"))
                 .toList();
         List<StoreStep> reads = steps.stream().filter(Kind.READ.of("")).toList();
-        // A look also reads the last record of each series, if there is one.
-        long lastRecords = reads.stream()
-                .filter(read -> read.name().contains("/_tenure")
-                        && cluster.store.objects().size(read.name()) >= 0)
-                .count();
-        assertThat(lastRecords).isIn(0L, 2L);
-        assertThat(reads).hasSize(wanted.size() + (int) lastRecords);
+        assertThat(reads).hasSameSizeAs(wanted);
         assertThat(wanted)
                 .allMatch(name -> reads.stream().anyMatch(read -> read.name().matches(name)));
     }
 
     private void denyEnding(StoreStep step) {
-        if (step.kind() == Kind.DELETE || step.kind() == Kind.CREATE) {
-            throw new StoreException("Access Denied (Service: S3, Status Code: 403)", null, StoreException.Kind.DENIED);
+        if (step.kind() == (isOldStore ? Kind.DELETE : Kind.CREATE)) {
+            throw new StoreException("Access Denied (Service: S3, Status Code: 403)");
         }
     }
 

@@ -4,7 +4,6 @@ import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.core.cache.BlockCache;
 import dev.ledgerline.core.log.DatedRun;
@@ -141,22 +140,6 @@ class FoldedResultsTest {
         fold(stranger);
 
         commit(far, 1);
-    }
-
-    @Test
-    @KnownBug(value = "folds-claim-outlives-its-process", failsWith = "the wait for a fold that nobody makes")
-    void aCommitDoesNotWaitForAFoldThatItsClaimantGaveUp() {
-        crowd();
-        handIn(TASKS);
-        member.store.failAt(Kind.CREATE.of(".fold-"));
-        fold(member);
-        long startNanos = cluster.clock.nanoTime();
-
-        sequencer.table().merges().commit(merge);
-
-        assertThat(Duration.ofNanos(cluster.clock.nanoTime() - startNanos))
-                .as("the wait for a fold that nobody makes")
-                .isLessThan(Duration.ofSeconds(10));
     }
 
     @Test

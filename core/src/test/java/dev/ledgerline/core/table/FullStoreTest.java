@@ -1,6 +1,5 @@
 package dev.ledgerline.core.table;
 
-import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static dev.ledgerline.core.table.TableFixture.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,32 +7,24 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.TableChange;
-import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.store.Ballast;
 import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.MemoryStore;
-import dev.ledgerline.core.store.SimulatedCrash;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.StoreStep;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class FullStoreTest {
     @Test
@@ -64,83 +55,6 @@ class FullStoreTest {
             Ballast.forAlter(restarted.store).restore(0);
             watch.run();
             assertThat(cluster.objects("log/")).hasSizeGreaterThan(slots.size());
-        }
-    }
-
-    /** A writer takes whatever room a read leaves. */
-    @ParameterizedTest(name = "remote: {0}")
-    @ValueSource(booleans = {false, true})
-    void everyTableOfAnEndedTenureIsRead(boolean isRemote) {
-        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
-            Cluster.Node dead = isRemote ? cluster.startRemote("a") : cluster.start("a");
-            List<String> names = IntStream.range(0, 40).mapToObj(i -> "t" + i).toList();
-            for (String name : names) {
-                TableFixture.commit(
-                        dead.ledger.create(name, Cluster.DEFINITION), Model.Edit.add("a", 1), true, CommitOptions.NONE);
-                dead.ledger.restoreBallast();
-            }
-            dead.store.crash();
-            TableFixture.takeOver(cluster.start("a").ledger.table(names.get(0)));
-            Cluster.Node reader = isRemote ? cluster.startRemote("b") : cluster.start("b");
-            cluster.fillUp(0, reader);
-            MemoryStore objects = cluster.store.objects();
-            long capacity = objects.totalBytes();
-
-            for (String name : names) {
-                assertThat(reader.ledger.table(name).describe(At.newest()).version())
-                        .isOne();
-                objects.create(
-                        "other-" + name, ByteBuffer.allocate((int) Math.max(0, capacity - objects.totalBytes())));
-            }
-
-            assertThat(Ballast.isRoomSpare(objects))
-                    .as("the room for freeing the store is left")
-                    .isTrue();
-        }
-    }
-
-    @ParameterizedTest(name = "the renamer died before the record of {0}")
-    @ValueSource(strings = {NAME, "renamed"})
-    void soIsATableWhoseRenameTookTheLastRoom(String unpublished) {
-        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
-            Cluster.Node renamer = cluster.start();
-            renamer.append(1);
-            renamer.store.crashAt(0, StoreStep.Kind.CREATE.of(Catalog.nameOf(unpublished, 1)));
-            assertThatThrownBy(() -> renamer.table().renameTo("renamed", null)).isInstanceOf(SimulatedCrash.class);
-            Cluster.Node reader = cluster.start();
-            cluster.fillUp(1, reader);
-
-            assertRefused(ErrorCode.NOT_FOUND, reader::version);
-
-            assertThat(reader.ledger.table("renamed").describe(At.newest()).version())
-                    .isOne();
-        }
-    }
-
-    @Test
-    void aShorterRetentionDoesNotWaitForACheckpointThatHasNoRoom() {
-        try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
-            Cluster.Node node = cluster.start();
-            List<StoreStep> tries = new ArrayList<>();
-            node.store.onEveryStep(step -> {
-                if (StoreStep.Kind.CREATE.of("/runs/").test(step)) {
-                    tries.add(step);
-                    throw new StoreException("No space left on device");
-                }
-            });
-            assertRefused(ErrorCode.BUSY, () -> node.append(100));
-
-            node.table().alter(new TableChange(null, Duration.ofSeconds(1)));
-
-            assertThat(node.table().log().current().definition().retention()).isEqualTo(Duration.ofSeconds(1));
-            tries.clear();
-            cluster.clock.advance(Duration.ofSeconds(3));
-            node.ledger.checkpointDue();
-            assertThat(tries).as("tries while the ballast is given up").isEmpty();
-            node.ledger.restoreBallast();
-            cluster.clock.advance(Duration.ofSeconds(3));
-            node.ledger.checkpointDue();
-            assertThat(tries).isNotEmpty();
         }
     }
 

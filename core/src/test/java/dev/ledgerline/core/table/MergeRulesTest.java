@@ -2,7 +2,6 @@ package dev.ledgerline.core.table;
 
 import static dev.ledgerline.core.table.Refusals.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.CommitResult;
@@ -131,9 +130,6 @@ class MergeRulesTest {
             assertThat(merges().commitEpoch(second, CommitOptions.NONE, "job", 5))
                     .isEqualTo(new CommitResult(version, true));
             assertThat(merges().list()).isEmpty();
-            assertThatThrownBy(() -> merges().get(second)).hasMessageContaining("no open merge");
-            assertThatThrownBy(() -> merges().commit(second)).hasMessageContaining("was skipped");
-            merges().abandon(second);
             churn();
         }
         fixture.assertVersionsFrom(version);

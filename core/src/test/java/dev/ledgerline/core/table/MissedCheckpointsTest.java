@@ -8,13 +8,9 @@ import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.api.TableChange;
-import dev.ledgerline.core.condition.Condition;
 import dev.ledgerline.core.disk.TestResources;
 import dev.ledgerline.core.log.replay.RootName;
-import dev.ledgerline.core.plan.KeyRange;
 import dev.ledgerline.core.runtime.Cores;
-import dev.ledgerline.core.store.FaultyStore;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Cluster.Node;
@@ -96,63 +92,32 @@ class MissedCheckpointsTest {
     }
 
     @Test
-    void alsoThoseOfATailThatTheSuccessorCannotHold() {
-        try (TableFixture fixture = new TableFixture(1, Cluster.DEFINITION.withCheckpointInterval(20), 256 << 20)) {
-            commitLongPaths(fixture, fixture.table(), 121);
-
-            assertThat(rootsOfASuccessor(fixture, 96 << 20)).contains(20L, 40L, 60L, 80L, 100L, 120L);
-
-            for (long version : new long[] {20, 39, 100, 121}) {
-                Map<String, Long> files = fixture.table()
-                        .reading(
-                                At.version(version),
-                                view -> TableFixture.plan(fixture.ledger(), view, Condition.ALL, KeyRange.ALL));
-                assertThat(files).isEqualTo(fixture.model.at(version));
-            }
-            assertThat(fixture.table().verify().problems()).isEmpty();
-        }
-    }
-
-    @Test
     @KnownBug(value = "roots-owed-by-a-successor", failsWith = "the versions with a root")
-    void alsoOneOfMoreThanEightMebibytesThatItCanHold() {
-        try (TableFixture fixture = new TableFixture(1, Cluster.DEFINITION.withCheckpointInterval(20));
-                TestResources large = TestResources.create(768 << 20, 1 << 30, fixture.clock, Cores.inline())) {
-            FaultyStore failing = new FaultyStore(fixture.store);
-            failing.failAlways(Kind.CREATE.of("checkpoints/"));
-            Ledger predecessor = Ledger.embedded(failing, large.resources());
-            commitLongPaths(fixture, predecessor.table(TableFixture.NAME), 101);
-            predecessor.checkpointDue();
-            predecessor.planner().close();
-
-            assertThat(rootsOfASuccessor(fixture, 288 << 20))
-                    .as("the versions with a root")
-                    .contains(20L, 40L, 60L, 80L, 100L);
-        }
-    }
-
-    /** Random paths do not compress, so each commit takes over 100 KiB. */
-    private static void commitLongPaths(TableFixture fixture, Table table, int commits) {
-        for (int i = 0; i < commits; i++) {
-            Map<String, Long> adds = new HashMap<>();
-            while (adds.size() < 900) {
-                adds.put(new BigInteger(1024, fixture.random).toString(32), 1L);
+    void alsoOneOfMoreThanEightMebibytes() {
+        try (TableFixture fixture = new TableFixture(1, Cluster.DEFINITION.withCheckpointInterval(20), 256 << 20)) {
+            for (int i = 0; i < 121; i++) {
+                // Random paths do not compress, so each commit takes over 100 KiB.
+                Map<String, Long> adds = new HashMap<>();
+                while (adds.size() < 900) {
+                    adds.put(new BigInteger(1024, fixture.random).toString(32), 1L);
+                }
+                TableFixture.commit(fixture.table(), new Edit(adds, Set.of()), true, CommitOptions.NONE);
             }
-            TableFixture.commit(table, new Edit(adds, Set.of()), true, CommitOptions.NONE);
-            fixture.model.apply(new Edit(adds, Set.of()));
-        }
-    }
 
-    private static List<Long> rootsOfASuccessor(TableFixture fixture, long heapBytes) {
-        try (TestResources small = TestResources.create(heapBytes, 1 << 30, fixture.clock, Cores.inline())) {
-            Ledger successor = Ledger.embedded(fixture.store, small.resources());
-            Table table = successor.table(TableFixture.NAME);
-            TableFixture.commit(table, Edit.add("next", 1), true, CommitOptions.NONE);
-            while (successor.checkpointDue()) {
-                assertThat(table.describe(At.newest()).version()).isPositive();
+            // The successor has too little memory for that tail, and so passes its checkpoints over.
+            try (TestResources small = TestResources.create(96 << 20, 1 << 30, fixture.clock, Cores.inline())) {
+                Ledger successor = Ledger.embedded(fixture.store, small.resources());
+                Table table = successor.table(TableFixture.NAME);
+                TableFixture.commit(table, Edit.add("next", 1), true, CommitOptions.NONE);
+                while (successor.checkpointDue()) {
+                    assertThat(table.describe(At.newest()).version()).isPositive();
+                }
+                successor.planner().close();
+
+                assertThat(table.log().roots().newestFirst().map(RootName::version))
+                        .as("the versions with a root")
+                        .contains(20L, 40L, 60L, 80L, 100L, 120L);
             }
-            successor.planner().close();
-            return table.log().roots().newestFirst().map(RootName::version).toList();
         }
     }
 
@@ -189,7 +154,7 @@ class MissedCheckpointsTest {
     }
 
     @Test
-    void thoseBeforeARepairAreWrittenOnceAndNeverBecomeTheFloor() {
+    void thoseBeforeARepairCostALaterTermOneTryAndNoRoom() {
         try (Cluster cluster = new Cluster(Cluster.DEFINITION)) {
             successorThatOwesRoots(cluster);
             cluster.objects("checkpoints/")
@@ -203,18 +168,10 @@ class MissedCheckpointsTest {
                     .isPositive();
             List<String> stored = cluster.objects("");
 
+            assertThat(later.ledger.checkpointDue()).isTrue();
             assertThat(later.ledger.checkpointDue()).isFalse();
 
             assertThat(cluster.objects("")).isEqualTo(stored);
-            assertThat(rootVersions(later)).contains(3L, 6L, 9L);
-            Node fresh = cluster.start();
-            for (long version = 0; version <= cluster.model.version(); version++) {
-                assertThat(fresh.files(At.version(version))).isEqualTo(cluster.model.at(version));
-            }
-            later.table().alter(TableChange.ofTag("kept", 10L));
-            cluster.model.apply(new Edit(Map.of(), Set.of()));
-            later.outliveRetention();
-            assertThat(later.table().log().log().floor()).isZero();
         }
     }
 

@@ -600,18 +600,6 @@ class OneOutcomeTest {
     }
 
     @Test
-    void aTokenThatHasUsedUpTheAppsLocksNoOtherOut() {
-        commitEpochsOfManyApps();
-        CommitOptions first = CommitOptions.NONE.withEpoch("new", 1);
-
-        assertRefused(
-                ErrorCode.TOO_LARGE,
-                () -> follower.send(Edit.add("a", 1), first.withSender(new Sender("greedy", true, false))));
-        assertThat(follower.send(Edit.add("a", 1), first.withSender(new Sender("modest", true, false))))
-                .isEqualTo(sequencer.version());
-    }
-
-    @Test
     @KnownBug(value = "apps-never-give-way", failsWith = "the first batch of one more app")
     void aNewAppCanCommitHoweverManyHaveEnded() {
         commitEpochsOfManyApps();
@@ -1018,7 +1006,7 @@ class OneOutcomeTest {
 
     private void commitEpochsOfManyApps() {
         Map<String, Entry.Epoch> ended = IntStream.range(0, 10_000)
-                .mapToObj(i -> new Entry.Epoch("app-" + i, 1, null).by("greedy"))
+                .mapToObj(i -> new Entry.Epoch("app-" + i, 1, null))
                 .collect(Collectors.toMap(Entry.Epoch::app, epoch -> epoch));
         sequencer
                 .table()

@@ -123,9 +123,7 @@ class OtherFilesTest {
     void anUnreadableFileHoldsUpNoOtherAndGoesOnceItCanBeRead(int status) {
         IOException cause = new IOException("Status Code: " + status);
         Cluster.Node vacuuming = whoseReadsFail(
-                "locked",
-                StoreException.lasting(
-                        "read", "locked", cause, StoreException.Kind.OTHER, ErrorCode.FORBIDDEN, "Enable the key."));
+                "locked", StoreException.lasting("read", "locked", cause, ErrorCode.FORBIDDEN, "Enable the key."));
 
         assertThatThrownBy(() -> vacuuming.table().vacuum().run(false, path -> {}))
                 .hasMessageContaining("Enable the key.");

@@ -34,8 +34,7 @@ class ReadOnlyTakeoverTest {
             Cluster.Node command = cluster.start();
             command.store.onEveryStep(step -> {
                 if (isReadOnly && (step.kind() == Kind.CREATE || step.kind() == Kind.DELETE)) {
-                    throw new StoreException(
-                            "Access Denied (Service: S3, Status Code: 403)", null, StoreException.Kind.DENIED);
+                    throw new StoreException("Access Denied (Service: S3, Status Code: 403)");
                 }
             });
             AtomicReference<LedgerlineException> refusal = new AtomicReference<>();
@@ -77,8 +76,7 @@ class ReadOnlyTakeoverTest {
             Cluster.Node command = cluster.start();
             command.store.onEveryStep(step -> {
                 if (step.kind() == Kind.CREATE || step.kind() == Kind.DELETE) {
-                    throw new StoreException(
-                            "Access Denied (Service: S3, Status Code: 403)", null, StoreException.Kind.DENIED);
+                    throw new StoreException("Access Denied (Service: S3, Status Code: 403)");
                 }
             });
 

@@ -39,7 +39,7 @@ class ReplacedFolderTest {
         folder = temporary;
         store = Stores.open(folder.toString(), resources.resources());
         try (Ledger first = open()) {
-            first.create(NAME, TableFixture.FILES_REQUIRED);
+            first.create(NAME, TableFixture.DEFINITION);
             commit(first, "kept");
         }
         for (Path path : tree(NAME)) {
@@ -107,7 +107,7 @@ class ReplacedFolderTest {
     void aCopyWithTheSameLogTakesNoCommitOfAFileThatItLacks() throws IOException {
         swapInACopyWithoutOneFile();
 
-        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("has no file");
+        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("replaced");
 
         storeFiles("own");
         assertThat(commit(serving, "own")).isEqualTo(4);
@@ -119,7 +119,7 @@ class ReplacedFolderTest {
         swapInACopyWithoutOneFile();
         serving = open();
 
-        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("has no file");
+        assertRefused(ErrorCode.CONFLICT, () -> commit(serving, "own")).hasMessageContaining("replaced");
         storeFiles("own");
         assertThat(commit(serving, "own")).isEqualTo(4);
     }
@@ -175,10 +175,7 @@ class ReplacedFolderTest {
         return Ledger.embedded(store, resources.resources());
     }
 
-    private long commit(Ledger ledger, String path) {
-        if (Files.isDirectory(folder.resolve(NAME)) && !path.equals("own")) {
-            storeFiles(path);
-        }
+    private static long commit(Ledger ledger, String path) {
         return TableFixture.commit(ledger.table(NAME), Edit.add(path, 1), true, CommitOptions.NONE);
     }
 

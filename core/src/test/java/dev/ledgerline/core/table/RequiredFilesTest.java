@@ -11,35 +11,21 @@ import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.MergeRequest;
 import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.TableChange;
-import dev.ledgerline.api.TableInfo;
-import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
-import dev.ledgerline.core.cluster.Peers;
-import dev.ledgerline.core.disk.TestResources;
-import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.runtime.IoClass;
-import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.sort.Change;
-import dev.ledgerline.core.store.MemoryStore;
-import dev.ledgerline.core.store.StoreException;
+import dev.ledgerline.core.log.snapshot.LiveSample;
 import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import dev.ledgerline.core.table.Model.Edit;
-import dev.ledgerline.core.tenure.ReadProof;
-import dev.ledgerline.core.write.commit.KeySearch;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,11 +33,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A commit needs its files, unless its table says otherwise. */
+/** A commit needs its files, unless its table has entries alone. */
 class RequiredFilesTest {
     private static final long SIZE = 500;
 
-    private final Cluster cluster = new Cluster(TableFixture.FILES_REQUIRED);
+    private final Cluster cluster = new Cluster(TableFixture.DEFINITION);
     private final Cluster.Node node = cluster.start("a");
 
     @AfterEach
@@ -86,33 +72,6 @@ class RequiredFilesTest {
     private void state(String requireFiles) {
         Map<String, String> properties = Collections.singletonMap(TableProperties.REQUIRE_FILES, requireFiles);
         node.table().alter(new TableChange(List.of(), null, properties), CommitOptions.NONE);
-    }
-
-    /** Leaves the table as release 0.5.0 would have. */
-    private void unsettle() {
-        TableLog log = node.table().log();
-        TableDefinition silent = log.current()
-                .definition()
-                .withProperties(Collections.singletonMap(TableProperties.REQUIRE_FILES, null));
-        log.sequencer()
-                .submit(draft -> List.of(new Entry.Commit(
-                        draft.version() + 1,
-                        draft.timeMillis(),
-                        "alter",
-                        null,
-                        null,
-                        Change.EMPTY,
-                        List.of(),
-                        KeySearch.hash("unsettle"),
-                        false,
-                        silent,
-                        null,
-                        null,
-                        null)));
-    }
-
-    private @Nullable String stated() {
-        return cluster.start("b").table().describe(At.newest()).properties().get(TableProperties.REQUIRE_FILES);
     }
 
     private static void assertLacks(String path, ThrowingCallable commit) {
@@ -156,9 +115,7 @@ class RequiredFilesTest {
     @Test
     @Timeout(60)
     void aBacklogOfCommitsSharesOneSampleOfATableOfEntriesAlone() throws InterruptedException {
-        state("false");
         send(adds("entry-", 1000));
-        unsettle();
         Predicate<StoreStep> sampling = Kind.READ.of("/entry-");
         List<StoreStep> steps = node.store.recordSteps();
         // The test's clock lets nobody wait for a turn at the log, so either commit may then be refused.
@@ -175,7 +132,7 @@ class RequiredFilesTest {
         var unused = catchThrowable(() -> send(Edit.add("first", SIZE)));
         second.join();
 
-        assertThat(steps).filteredOn(sampling).hasSize(128);
+        assertThat(steps).filteredOn(sampling).hasSize(LiveSample.USUAL_FILES);
     }
 
     @Test
@@ -205,213 +162,93 @@ class RequiredFilesTest {
     }
 
     @Test
-    void scatteredFilesInABucketAreLookedForAsResultsArriveAndSampledAtTheCommit() {
-        node.store.moveFarAway();
-        Merges merges = node.table().merges();
-        String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
-        Edit result = new Edit(
-                IntStream.range(0, 12_000).boxed().collect(Collectors.toMap(i -> "m" + i + "/file", i -> 1L)),
-                Set.of());
-        store(result);
-        AtomicInteger looks = new AtomicInteger();
-        node.store.onEveryStep(
-                step -> looks.addAndGet(step.kind() == Kind.READ && step.name().endsWith("/file") ? 1 : 0));
+    void aTableOfEntriesAloneIsSoonAskedNothing() {
+        send(adds("entry-", 100));
+        send(Edit.add("entry-a", SIZE));
+        List<StoreStep> steps = node.store.recordSteps();
 
-        node.handIn(merge, 0, result);
-        assertThat(looks.getAndSet(0)).isEqualTo(12_000);
+        IntStream.range(0, 20).forEach(i -> send(Edit.add("entry-b" + i, SIZE)));
 
-        assertThat(merges.commit(merge)).isEqualTo(1);
-        assertThat(looks).hasValue(6000);
+        assertThat(node.version()).isEqualTo(22);
+        assertThat(steps).noneMatch(step -> step.name().startsWith("t/entry-"));
     }
 
     @Test
-    @KnownBug(value = "large-merge-misses-a-scattered-file", failsWith = "the refusal of a deleted file")
-    void evenOneOfThoseThatGoesAfterItsResultIsMissed() {
-        node.store.moveFarAway();
-        Merges merges = node.table().merges();
-        String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
-        Edit result = new Edit(
-                IntStream.range(0, 12_000).boxed().collect(Collectors.toMap(i -> "m" + i + "/file", i -> 1L)),
-                Set.of());
-        store(result);
-        node.handIn(merge, 0, result);
-        cluster.store.delete(List.of(cluster.dataFile("m1/file")));
-
-        assertThat(catchThrowable(() -> merges.commit(merge)))
-                .as("the refusal of a deleted file")
-                .isNotNull();
-    }
-
-    @ParameterizedTest(name = "in a bucket: {0}, lost before its result: {1}")
-    @CsvSource({"false,false", "true,false", "true,true"})
-    void aLargeMergeThatLacksOneFileIsRefused(boolean isRemote, boolean isBefore) {
-        if (isRemote) {
-            node.store.dateListings();
-            node.store.moveFarAway();
-        }
-        Merges merges = node.table().merges();
-        String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
-        store(adds("m", 12_000));
-        Runnable loss = () -> cluster.store.delete(List.of(cluster.dataFile("m1")));
-        if (isBefore) {
-            loss.run();
-        }
-        node.handIn(merge, 0, adds("m", 12_000));
-        loss.run();
-
-        assertLacks("m1", () -> merges.commit(merge));
-    }
-
-    @Test
-    void aNameThatNoStoredFileCanHaveIsAbsent() {
-        assertLacks(".ledgerline-tmp-x", () -> send(Edit.add(".ledgerline-tmp-x", SIZE)));
-    }
-
-    @Test
-    void aLookThatIsDeniedNamesTheWayOnAndSettlesNoEarlierReleasesTable() {
-        node.store.onEveryStep(step -> {
-            if (step.name().equals("t/x")) {
-                throw new StoreException("Denied.", null, StoreException.Kind.DENIED);
-            }
-        });
-
-        assertRefused(ErrorCode.BUSY, () -> send(Edit.add("x", SIZE))).hasMessageContaining("requireFiles=false");
-
-        append(1);
-        unsettle();
-        assertRefused(ErrorCode.BUSY, () -> send(Edit.add("x", SIZE))).hasMessageContaining("requireFiles=false");
-        assertThat(stated()).isNull();
-    }
-
-    @Test
-    void aTableThatIsToBeFilledKeepsItsDefinitionUntilItsFirstCommit() {
-        Table table = node.ledger.create("filled", TableFixture.DEFINITION, TableInfo.AWAITS_ROWS + "key");
-
-        assertThat(table.describe(At.newest()).definition()).isEqualTo(TableFixture.DEFINITION);
-        assertLacks("x", () -> TableFixture.commit(table, Edit.add("x", SIZE), true, CommitOptions.NONE));
-    }
-
-    @Test
-    void aResultThatCameWhileNoFileWasRequiredIsNotTakenForFound() {
-        state("false");
-        Merges merges = node.table().merges();
-        String merge = merges.open(MergeRequest.of("FALSE", 1)).id();
-        store(adds("m", 5000));
-        cluster.store.delete(List.of(cluster.dataFile("m2341")));
-        node.handIn(merge, 0, adds("m", 5000));
-        state("true");
-
-        assertLacks("m2341", () -> merges.commit(merge));
-    }
-
-    @Test
-    void manyFilesAreLookedForAsBulkWork() {
-        store(adds("many-", 300));
-        Set<IoClass> classes = ConcurrentHashMap.newKeySet();
-        node.pauseAt(Kind.READ.of("/many-"), () -> classes.add(IoClass.current()));
-
-        send(adds("many-", 300));
-
-        assertThat(classes).containsExactly(IoClass.BULK);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true,,true", "false,,false", "true,false,false", "false,true,true"})
-    void aNewTableStatesWhatItsDefinitionOrElseItsProcessSays(boolean byDefault, String given, String stored) {
-        try (TestResources resources = TestResources.inline(96 << 20);
-                Ledger ledger =
-                        new Ledger(new MemoryStore(), resources.resources(), Peers.NONE, ReadProof.STORE, byDefault)) {
-            Table table = ledger.create(
-                    "new",
-                    TableFixture.DEFINITION.withProperties(
-                            Collections.singletonMap(TableProperties.REQUIRE_FILES, given)));
-
-            assertThat(table.describe(At.newest()).properties()).containsEntry(TableProperties.REQUIRE_FILES, stored);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {1, SIZE})
-    void anEmptyTableAndOneThatWasEmptiedNeedTheirFiles(long size) {
-        assertRefused(ErrorCode.CONFLICT, () -> send(Edit.add("first", size)))
-                .hasMessageContainingAll("'first'", "ledgerline alter t --property requireFiles=false");
-        append(1);
-        send(Edit.remove("file-1"));
-
-        assertLacks("next", () -> send(Edit.add("next", size)));
-    }
-
-    @Test
-    void lostFilesDoNotLiftTheRule() {
-        append(2);
-        cluster.store.delete(List.of(cluster.dataFile("file-1"), cluster.dataFile("file-2")));
+    void itNeedsFilesOnceMostOfItsEntriesHaveThem() {
+        send(adds("entry-", 100));
+        send(Edit.add("entry-a", SIZE));
+        store(adds("real-", 300));
+        send(adds("real-", 300));
 
         assertLacks("x", () -> send(Edit.add("x", SIZE)));
     }
 
     @Test
-    void aStatedFalseIsNeverOverriddenAndUnsettingItGivesTrue() {
-        append(3);
+    void aRestoreCanBringTheRuleBack() {
+        append(1);
+        state("false");
+        send(adds("entry-", 100));
+        state(null);
+        send(Edit.add("entry-a", SIZE));
+
+        node.table().restore(1, CommitOptions.NONE);
+
+        assertLacks("x", () -> send(Edit.add("x", SIZE)));
+    }
+
+    @Test
+    void aFewLostFilesDoNotLiftTheRule() {
+        append(5);
+        cluster.store.delete(List.of(cluster.dataFile("file-1"), cluster.dataFile("file-5")));
+
+        assertLacks("x", () -> send(Edit.add("x", SIZE)));
+    }
+
+    @Test
+    void thePropertyDecidesEitherWay() {
+        state("true");
+        assertLacks("first", () -> send(Edit.add("first", SIZE)));
+        store(Edit.add("first", SIZE));
+        send(Edit.add("first", SIZE));
+
         state("false");
         List<StoreStep> steps = node.store.recordSteps();
 
-        assertThat(send(Edit.add("later", SIZE))).isEqualTo(5);
-        assertThat(looksAt("", steps)).noneMatch(step -> step.name().equals("t/later"));
+        assertThat(send(Edit.add("later", SIZE))).isEqualTo(4);
+        assertThat(steps).noneMatch(step -> step.name().equals("t/later"));
         assertRefused(ErrorCode.BAD_REQUEST, () -> state("no"));
-
-        state(null);
-        assertThat(stated()).isEqualTo("true");
-    }
-
-    @ParameterizedTest(name = "{0} entries alone, {1} with files: {2}")
-    @CsvSource({"0,0,true", "0,5,true", "100,1,true", "100,0,false"})
-    void anEarlierReleasesTableIsSettledByItsNextCommit(int alone, int real, boolean needsFiles) {
-        state("false");
-        Edit entries = adds("entry-", alone + real);
-        store(adds("entry-", real));
-        if (alone + real > 0) {
-            send(entries);
-        }
-        unsettle();
-        long version = node.version();
-        if (needsFiles) {
-            assertLacks("x", () -> send(Edit.add("x", SIZE)));
-        }
-
-        store(adds("next", needsFiles ? 1 : 0));
-        send(adds("next", 1));
-
-        assertThat(node.version()).isEqualTo(version + 1);
-        assertThat(stated()).isEqualTo(Boolean.toString(needsFiles));
     }
 
     @Test
-    void neitherTheRemovalOfLostFilesNorARefusedCommitSettlesItAsFalse() {
-        append(3);
-        unsettle();
-        cluster.store.delete(
-                Stream.of("file-1", "file-2", "file-3").map(cluster::dataFile).toList());
-        send(Edit.remove("file-1"));
-        assertRefused(ErrorCode.CONFLICT, () -> node.send(Edit.add("x", SIZE), CommitOptions.NONE.withVersion(1L)));
+    void placeholdersMayFollowRealFilesAndDoNotLiftTheRule() {
+        commit(adds("real-", 2));
 
-        store(Edit.add("file-2", SIZE));
+        IntStream.range(0, 10).forEach(i -> send(Edit.add("placeholder-" + i, 11)));
 
-        assertLacks("y", () -> send(Edit.add("y", SIZE)));
-        assertThat(stated()).isNull();
+        assertLacks("x", () -> send(Edit.add("x", 12)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 11})
+    void standInsDoNotBringTheRule(int bytes) {
+        cluster.store.create(cluster.dataFile("stand-in"), ByteBuffer.allocate(bytes));
+        send(Edit.add("stand-in", SIZE));
+
+        assertThat(send(Edit.add("x", SIZE))).isEqualTo(2);
     }
 
     @Test
-    void aTableWithNoRoomForThePropertyStillNeedsItsFiles() {
-        append(1);
-        unsettle();
-        Map<String, String> notes = IntStream.range(0, TableProperties.MAX_COUNT)
-                .boxed()
-                .collect(Collectors.toMap(i -> "note" + i, i -> ""));
-        node.table().alter(new TableChange(List.of(), null, notes), CommitOptions.NONE);
+    void aPlaceholderAmongStoredOnesNeedsItsFileOnlyWhereTheLookIsFree() {
+        commit(Edit.add("stored", 1));
+        assertLacks("x", () -> send(Edit.add("x", 1)));
 
-        commit(Edit.add("next", SIZE));
+        node.store.moveFarAway();
+        List<StoreStep> steps = node.store.recordSteps();
+        assertThat(send(Edit.add("x", 1))).isEqualTo(2);
+        assertThat(looksAt("x", steps)).isEmpty();
 
-        assertLacks("x", () -> send(Edit.add("x", SIZE)));
+        state("true");
+        assertLacks("y", () -> send(Edit.add("y", 1)));
     }
 
     @Test
@@ -429,6 +266,19 @@ class RequiredFilesTest {
         assertThat(looksAt("new", received)).hasSize(1);
         assertThat(looksAt("new", sequenced)).isEmpty();
         assertLacks("x", () -> receiver.send(Edit.add("x", SIZE), CommitOptions.NONE));
+    }
+
+    @Test
+    void aReceiverThatHasNotHeardOfThePropertyExemptsNoPlaceholder() {
+        node.commit(adds("real-", 1));
+        node.store.moveFarAway();
+        Cluster.Node receiver = cluster.startRemote("b");
+        receiver.version();
+        Table lagging = receiver.table();
+        state("true");
+        byte[] add = "{\"add\":{\"path\":\"x\",\"size\":1}}\n".getBytes(StandardCharsets.UTF_8);
+
+        assertLacks("x", () -> lagging.commitLines(add, add.length, CommitOptions.NONE));
     }
 
     @Test
@@ -474,5 +324,13 @@ class RequiredFilesTest {
         return List.copyOf(steps).stream()
                 .filter(step -> step.kind() != Kind.ANSWER && step.name().startsWith(start))
                 .toList();
+    }
+
+    @Test
+    @KnownBug(value = "write-across-a-replaced-folder", failsWith = "the refusal of a deleted file")
+    void theFirstFileOfAnEmptyTableIsMissedToo() {
+        assertThat(catchThrowable(() -> send(Edit.add("first", SIZE))))
+                .as("the refusal of a deleted file")
+                .isNotNull();
     }
 }

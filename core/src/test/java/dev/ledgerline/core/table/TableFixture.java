@@ -56,8 +56,6 @@ public final class TableFixture implements AutoCloseable {
     public static final TableDefinition FILES_OPTIONAL =
             DEFINITION.withProperties(Map.of(TableProperties.REQUIRE_FILES, "false"));
 
-    public static final TableDefinition FILES_REQUIRED = DEFINITION.requiringFiles(true);
-
     public static final TableDefinition KEYED = DEFINITION
             .withColumns(List.of(Field.of("shipment", DataType.Primitive.LONG)))
             .withKeyColumns(List.of("shipment"));
@@ -119,17 +117,6 @@ public final class TableFixture implements AutoCloseable {
                 .orElse(Placement.inPlace(NAME));
     }
 
-    /** The version of {@link #NAME} that a process last knew, or -1. Reads nothing. */
-    public static long knownVersion(Ledger ledger) {
-        for (OpenTable table : ledger.openTables().all()) {
-            TableState known = table.log().head().peek();
-            if (table.log().name().equals(NAME) && known.exists()) {
-                return known.version();
-            }
-        }
-        return -1;
-    }
-
     public static TableLog logOf(Table table) {
         return table.log();
     }
@@ -146,15 +133,6 @@ public final class TableFixture implements AutoCloseable {
         table.maintenance().watch();
         table.maintenance().tendMilestones();
         table.maintenance().audit(1, true);
-    }
-
-    /** Both for all the tables that a coordinator has open. */
-    public static void followAndWatch(Ledger ledger) {
-        for (OpenTable open : ledger.openTables().all()) {
-            Table table = ledger.table(open.name());
-            follow(table);
-            tend(table);
-        }
     }
 
     /** Tries to depose the sequencer, however well that is doing. */

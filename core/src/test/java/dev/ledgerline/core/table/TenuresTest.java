@@ -9,13 +9,11 @@ import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.SlotId;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.sequence.Sequencer;
-import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.MemoryStore;
 import dev.ledgerline.core.store.Ordinals;
 import dev.ledgerline.core.store.StoreStep;
@@ -196,26 +194,14 @@ class TenuresTest {
         String folder = cluster.logFolder();
         Table table = heir.table();
         table.describe(At.newest());
-        TableLog log = table.log();
         heir.pauseAt(FENCE, () -> {
             cluster.start().table().drop(null);
             objects.delete(objects.list(folder, "", 1000));
         });
         var unused = catchThrowable(() -> TableFixture.takeOver(table));
+        Sequencer term = table.log().leadership().sequencer();
 
         assertThat(objects.list(folder, "", 1000)).as("its fence").isNotEmpty();
-        assertThat(log.leadership().sequencer()).isNull();
-    }
-
-    /** Its folder stays, so only the look for a later record beside the write tells. */
-    @Test
-    void norOneThatWakesAfterItsLogWasReplacedWithoutASeal() {
-        TableLog log = heir.table().log();
-        heir.assertCurrent();
-        TableFixture.takeOver(heir.table());
-        Sequencer term = log.leadership().sequencer();
-        objects.create(Catalog.nameOf(TableFixture.NAME, log.binding().record().number() + 1), ByteBuffer.allocate(7));
-
         assertThatThrownBy(() -> submitUpkeep(term)).isInstanceOf(LedgerlineException.class);
     }
 
@@ -231,16 +217,16 @@ class TenuresTest {
     }
 
     @Test
-    void aProcessThatMissesARecordGoesOnInAnotherTenure() {
+    void aLostRecordIsPutBackByItsProcess() {
         commit(cluster.start().ledger.table("u"));
         sequencer.append(1);
-        Long tenure = fenceOf(sequencer).tenure();
-        objects.delete(records());
+        List<String> lost = records();
+        objects.delete(lost);
 
-        sequencer.append(1);
+        cluster.clock.advance(Duration.ofSeconds(2));
+        sequencer.table().log().head().audit();
 
-        assertThat(fenceOf(sequencer).tenure()).isNotEqualTo(tenure);
-        heir.assertCurrent();
+        assertThat(records()).isEqualTo(lost).hasSize(1);
     }
 
     @Test
@@ -248,12 +234,13 @@ class TenuresTest {
         commit(cluster.start().ledger.table("u"));
         sequencer.append(1);
         objects.delete(records());
-        objects.delete(objects.list(Tenures.MIRRORS, "", 100));
-
         cluster.endLastTerm();
 
-        assertThat(sequencer.table().log().head().liveness().lasts(fenceOf(sequencer)))
-                .isFalse();
+        cluster.clock.advance(Duration.ofSeconds(2));
+        sequencer.table().log().head().audit();
+
+        assertThat(sequencer.table().log().head().liveness().isGone(fenceOf(sequencer)))
+                .isTrue();
     }
 
     @Test

@@ -163,8 +163,6 @@ class VerifyTest {
             needed.addAll(cluster.objects("checkpoints/"));
             needed.addAll(
                     cluster.objects("log/").subList(1, cluster.objects("log/").size()));
-            String copied = needed.remove(needed.size() - 1);
-            byte[] whole = cluster.store.objects().read(copied);
             assertThat(node.table().verify().problems()).isEmpty();
 
             for (String name : needed) {
@@ -176,10 +174,6 @@ class VerifyTest {
                                 name.substring(cluster.logFolder().length())));
                 cluster.store.objects().flipBit(name, middle);
             }
-
-            cluster.store.objects().flipBit(copied, whole.length / 2);
-            assertThat(node.table().verify().problems()).isEmpty();
-            assertThat(cluster.store.objects().read(copied)).as("the last slot").isEqualTo(whole);
         }
     }
 

@@ -11,7 +11,6 @@ import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.log.state.TableState;
-import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.run.Runs;
@@ -195,25 +194,6 @@ class WideResultsTest {
 
         assertThat(bundles()).hasSize(1);
         assertThat(sequencer.table().merges().get(merge).missingTasks()).isEmpty();
-    }
-
-    @Test
-    void aBundleIsHeldOnlyWithinItsAllowance() {
-        meet();
-        List<Long> counted = new ArrayList<>();
-        for (Cluster.Node node : List.of(sequencer, member)) {
-            Allowance memory = node.table().log().storage().resources().indexBundles();
-            node.pauseAt(step -> step.name().contains(".bundle-") && !counted.add(memory.usedBytes()), () -> {});
-        }
-
-        handInAll();
-        member.table().log().current();
-        do {
-            cluster.clock.advance(Duration.ofSeconds(1));
-        } while (member.ledger.warmDue());
-
-        long smallest = bundles().stream().mapToLong(cluster.store::size).min().orElseThrow();
-        assertThat(counted).hasSizeGreaterThanOrEqualTo(4).allMatch(bytes -> bytes >= smallest);
     }
 
     @Test

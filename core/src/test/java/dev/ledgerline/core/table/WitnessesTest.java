@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ledgerline.api.CommitOptions;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.core.envelope.Envelope;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.sequence.TableLog;
@@ -64,14 +63,14 @@ class WitnessesTest {
 
     @Test
     void aCoordinatorWithoutTheSwitchGetsTheStoresProof() {
-        assertThat(requestsOfARead(plain)).hasSize(7);
+        assertThat(requestsOfARead(plain)).hasSize(5);
     }
 
     @Test
     void soDoesAReadForWhichAWitnessIsSilent() {
         sequencer.reachesWitness = "b"::equals;
 
-        assertThat(requestsOfARead(follower)).hasSize(7);
+        assertThat(requestsOfARead(follower)).hasSize(5);
     }
 
     @Test
@@ -104,16 +103,6 @@ class WitnessesTest {
     }
 
     @Test
-    @KnownBug(value = "witnesses-whose-clocks-stood-still", failsWith = "the version after the command's commit")
-    void thatHoldsThoughTheClocksOfAllWitnessesStoodStill() {
-        long committed = cluster.startRemoteWithOwnClock("").commit(Model.Edit.add("unseen", 1));
-
-        assertThat(follower.version())
-                .as("the version after the command's commit")
-                .isEqualTo(committed);
-    }
-
-    @Test
     void soDoesOneThatFindsTheRecordsOfAnotherWhichDied() {
         Node dying = cluster.startRemote("");
         dying.store.crashAt(0, Kind.CREATED.of(Tenures.MIRRORS));
@@ -129,7 +118,7 @@ class WitnessesTest {
         Node restarted = cluster.startRemote("c");
         Node newcomer = cluster.startRemote("d");
         newcomer.reachesWitness = "c"::equals;
-        assertThat(requestsOfARead(follower)).hasSize(7);
+        assertThat(requestsOfARead(follower)).hasSize(5);
 
         cluster.meet(sequencer, follower, restarted);
         follower.assertCurrent();

@@ -14,14 +14,11 @@ import dev.ledgerline.core.store.StoreStep;
 import dev.ledgerline.core.store.StoreStep.Kind;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A series of records that is long, or that the store has changed. */
+/** What a long series of records costs. */
 class TenureTest {
     @AutoClose
     private final TestResources resources = TestResources.inline(96 << 20);
@@ -55,9 +52,8 @@ class TenureTest {
 
         owner.get(term.tenure()).look();
 
-        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(2 * 4);
-        assertThat(owner.get(term.tenure()).holds(term.id())).isFalse();
         assertThat(owner.get(term.tenure()).hasEnded(term.id())).isTrue();
+        assertThat(steps).filteredOn(Kind.READ.of("")).hasSize(2 * 3);
     }
 
     /** A successor would otherwise be released by a witness that nobody asks. */
@@ -94,62 +90,6 @@ class TenureTest {
             clock.advance(Duration.ofMillis(250));
             assertThat(tenure.vouchesFor(2)).isTrue();
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 5})
-    void aProcessSeesTheEndOfATermThoughItRemembersRecordsThatAreGone(int remembered) {
-        Term term = owner.newTerm();
-        Tenure own = owner.get(term.tenure());
-        LongStream.range(0, remembered).forEach(own::revoke);
-        empty();
-
-        stranger(term).revoke(term.id());
-
-        own.look();
-        assertThat(own.holds(term.id())).isFalse();
-        assertThat(owner.newTerm().tenure()).isNotEqualTo(term.tenure());
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSuccessorBelievesNoEndThatTheStoreLacks(boolean endsAll) {
-        Term term = owner.newTerm();
-        Tenure rival = stranger(term);
-        Runnable end = endsAll ? rival::end : () -> rival.revoke(term.id());
-        end.run();
-        empty();
-
-        assertThat(rival.hasEnded(term.id())).isFalse();
-        end.run();
-
-        owner.lookAtOwn();
-        assertThat(owner.get(term.tenure()).holds(term.id())).isFalse();
-        assertThat(rival.hasEnded(term.id())).isTrue();
-    }
-
-    @Test
-    void aRecordThatLandsLateInAnEmptiedStoreHidesNoLaterOne() {
-        Term term = owner.newTerm();
-        Tenure rival = stranger(term);
-        rival.revoke(1);
-        store.doubleWrites(StoreStep::isWrite);
-        rival.revoke(2);
-        empty();
-        store.landCopies();
-
-        stranger(term).revoke(term.id());
-
-        owner.lookAtOwn();
-        assertThat(owner.get(term.tenure()).holds(term.id())).isFalse();
-    }
-
-    private Tenure stranger(Term term) {
-        return new Tenures(store, resources.resources()).get(term.tenure());
-    }
-
-    private void empty() {
-        store.objects().delete(store.objects().names());
     }
 
     @Test

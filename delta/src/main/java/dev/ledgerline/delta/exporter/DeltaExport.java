@@ -38,9 +38,6 @@ public final class DeltaExport {
     private static final int PART_FILES = 1 << 17;
     private static final int CHECKED_TOGETHER = 1 << 10;
 
-    /** Held while a log is written, since exports of two versions share no other name until it is too late. */
-    private static final String CLAIM = LogListing.FOLDER + "_being_exported";
-
     private final View view;
     private final String tableFolder;
     private final Store target;
@@ -94,28 +91,11 @@ public final class DeltaExport {
             throw LedgerlineException.badRequest("The table was imported from " + root + ", which must stay unchanged."
                     + " Export to another folder.");
         }
-        requireNoLog();
-        ReaderCheck check = checkFiles();
-        if (!target.create(CLAIM)) {
-            throw LedgerlineException.badRequest("Another export is writing " + target.location()
-                    + ", or was killed there. Export to another folder, or delete its _delta_log.");
-        }
-        try {
-            requireNoLog();
-            return writeLog(check);
-        } finally {
-            target.delete(List.of(CLAIM));
-        }
-    }
-
-    private void requireNoLog() {
         if (!target.list(LogListing.FOLDER + "0", "", 1).isEmpty()) {
             throw occupied();
         }
-    }
-
-    private Result writeLog(ReaderCheck check) {
         long files = view.files().stream().mapToLong(MaskedRun::liveRows).sum();
+        ReaderCheck check = checkFiles();
         DeltaSchema schema = new DeltaSchema(view.definition(), check);
         long now = resources.platform().nowMillis();
         List<Map<String, Object>> header =

@@ -13,19 +13,27 @@ import java.nio.file.PathMatcher;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.PatternSyntaxException;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a folder's data files, and passes over what Spark and Arrow do. It holds one page of names. */
 final class FolderListing {
     private static final int PAGE = 1000;
 
+    /** Such a table's folder also holds files whose rows were deleted, replaced or never committed. */
+    private static final Map<String, String> LOGS = Map.of(
+            "_delta_log", "a Delta table. Use --from-delta",
+            ".hoodie", "a Hudi table. Copy its rows with Spark",
+            "_ledgerline", "a Ledgerline table. Use backup and recover",
+            "_spark_metadata", "a Spark stream's output. Copy its rows with Spark");
+
     private final Store folder;
     private final List<PathMatcher> skipped;
-    private String lastParent = "";
 
     /** @param skipped globs of paths under the folder */
     FolderListing(Store folder, List<String> skipped) {
@@ -42,10 +50,8 @@ final class FolderListing {
     }
 
     void forEach(Consumer<Store.Dated> action) {
-        ForeignTables.refuseAbove(folder.location());
         Consumer<Store.Dated> ofData = file -> {
             if (isData(file)) {
-                refuseLinkIntoTable(file.name());
                 action.accept(file);
             }
         };
@@ -84,23 +90,6 @@ final class FolderListing {
         }
     }
 
-    /** A link to a folder takes in all that lies there, unlike one to a file. */
-    private void refuseLinkIntoTable(String path) {
-        String parent = path.substring(0, path.lastIndexOf('/') + 1);
-        if (folder.isRemote() || parent.equals(lastParent)) {
-            return;
-        }
-        lastParent = parent;
-        try {
-            Path real = Path.of(folder.location(), parent).toRealPath();
-            if (!real.startsWith(folder.location())) {
-                ForeignTables.refuseAbove(real.toString());
-            }
-        } catch (IOException e) {
-            throw StoreException.failed("list", folder.location() + "/" + parent, e);
-        }
-    }
-
     private boolean isData(Store.Dated file) {
         String path = file.name();
         if (skipped.stream().anyMatch(glob -> glob.matches(Path.of(path)))) {
@@ -109,11 +98,21 @@ final class FolderListing {
         String[] steps = path.split("/", -1);
         boolean isHidden = false;
         for (int i = 0; i < steps.length && !isHidden; i++) {
-            ForeignTables.refuseMark(steps[i], folder.location(), path);
+            refuseTable(LOGS.get(steps[i]), path);
             boolean statesValue = i < steps.length - 1 && steps[i].contains("=");
             isHidden = steps[i].startsWith(".") || (steps[i].startsWith("_") && !statesValue);
         }
+        if (!isHidden && path.matches("(?s).*\\.metadata\\.json(\\.gz)?")) {
+            refuseTable("an Iceberg table. Use --from-iceberg", path);
+        }
         // Hadoop marks folders on S3 with empty objects.
         return !isHidden && !path.endsWith(".crc") && (file.size() != 0 || path.endsWith(".parquet"));
+    }
+
+    private void refuseTable(@Nullable String what, String path) {
+        if (what != null) {
+            throw LedgerlineException.badRequest("%s holds %s, so not all of its files may be live. It is %s."
+                    .formatted(folder.location(), path, what));
+        }
     }
 }

@@ -12,7 +12,6 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +24,16 @@ final class FolderPartitions {
     private String decidedBy = "";
 
     /** @param location what messages call the file */
-    static Map<String, @Nullable String> valuesIn(String path, @Nullable String nullText, String location) {
+    static Map<String, @Nullable String> valuesIn(String path, String location) {
         Map<String, @Nullable String> values = new LinkedHashMap<>();
         for (HiveFolders.Folder folder : HiveFolders.in(path)) {
             if (values.keySet().stream().anyMatch(folder.column()::equalsIgnoreCase)) {
                 throw refusal(location + " lies in two folders that name the column '" + folder.column() + "'.");
             }
-            if (!folder.isText()) {
+            if ((folder.column() + folder.value()).contains("\uFFFD") && !path.contains("%EF%BF%BD")) {
                 throw refusal(location + " lies in a folder whose name is not UTF-8.");
             }
-            values.put(folder.column(), Objects.equals(folder.value(), nullText) ? null : folder.value());
+            values.put(folder.column(), folder.value());
         }
         return values;
     }

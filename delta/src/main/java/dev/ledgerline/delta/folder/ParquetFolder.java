@@ -1,6 +1,7 @@
 package dev.ledgerline.delta.folder;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.api.SpareRoot;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Leaf;
@@ -9,9 +10,7 @@ import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.delta.importer.FileSource;
 import dev.ledgerline.delta.importer.Layouts;
-import dev.ledgerline.delta.importer.StoredValues;
 import dev.ledgerline.parquet.ForeignFooter;
-import dev.ledgerline.parquet.HiveFolders;
 import dev.ledgerline.parquet.StoredColumn;
 import dev.ledgerline.parquet.StoredSchema;
 import java.util.Collections;
@@ -32,15 +31,8 @@ public final class ParquetFolder implements FileSource {
     private final Layouts<StoredSchema> layouts = new Layouts<>();
     private final StoredValues storedValues;
 
-    private final @Nullable String nullText;
-
-    /**
-     * Leaves out the paths under the folder that match one of the {@code skipped} globs.
-     *
-     * @param nullText the value in a folder's name that stands for null, besides Hive's
-     */
-    public ParquetFolder(Store root, List<String> skipped, @Nullable String nullText, MemoryBudget memory) {
-        this.nullText = nullText;
+    /** Leaves out the paths under the folder that match one of the {@code skipped} globs. */
+    public ParquetFolder(Store root, List<String> skipped, MemoryBudget memory) {
         this.root = root;
         storedValues = new StoredValues(root, memory);
         listing = new FolderListing(root, skipped);
@@ -62,12 +54,7 @@ public final class ParquetFolder implements FileSource {
     }
 
     @Override
-    public String terms() {
-        return "null: " + nullText;
-    }
-
-    @Override
-    public boolean mayWriteAgain(String path) {
+    public boolean reusesNames() {
         return true;
     }
 
@@ -88,7 +75,7 @@ public final class ParquetFolder implements FileSource {
                     file.size() >= 0 ? file.size() : root.size(file.name()),
                     file.storedMillis().orElse(0),
                     file.tag(),
-                    FolderPartitions.valuesIn(file.name(), nullText, locationOf(file.name())),
+                    FolderPartitions.valuesIn(file.name(), locationOf(file.name())),
                     -1,
                     "",
                     0));
@@ -101,41 +88,18 @@ public final class ParquetFolder implements FileSource {
     @Override
     public Described describe(File file, ForeignFooter footer) {
         String location = locationOf(file.path());
-        footer.layout().requireIndexStored(location);
-        ForeignTables.refuseDeletes(footer, location);
         StoredSchema schema = layouts.of(footer, () -> admit(footer.columns(location), location));
         Map<String, @Nullable String> values = file.partitionValues();
         if (footer.rows() > 0) {
             partitions.add(values, name -> schema.column(name).isPresent(), location);
-            values.forEach((name, value) -> requireSure(value, name, schema, footer, file.path()));
+            values.forEach((name, value) -> schema.column(name)
+                    .ifPresent(column -> storedValues.requireOnly(value, column, schema, footer, file.path())));
         }
         return new Described(
                 footer.statistics((path, type) -> values.keySet().stream().anyMatch(path.get(0)::equalsIgnoreCase)
                         ? null
                         : new Leaf(0, path, type)),
                 0);
-    }
-
-    private void requireSure(
-            @Nullable String value, String name, StoredSchema schema, ForeignFooter footer, String path) {
-        StoredColumn column = schema.column(name).orElse(null);
-        if (column == null && nullText == null && HiveFolders.mayMeanNull(value)) {
-            throw LedgerlineException.badRequest("%s lies in a folder for '%s' in which %s Nothing was imported."
-                    .formatted(locationOf(path), name, HiveFolders.doubtAbout(value)));
-        } else if (column == null
-                && value != null
-                && !footer.escapesFolderNames()
-                && !path.contains("=" + value + "/")) {
-            throw LedgerlineException.badRequest(
-                    ("%s lies in a folder whose value for '%s' is spelled with escapes, which"
-                                    + " its writer does not use. Nothing was imported. Write that file again with PyArrow.")
-                            .formatted(locationOf(path), name));
-        } else if (column != null
-                && !storedValues.holdsOnly(value, Field.of(column.name(), column.type()), schema, footer, path)) {
-            throw LedgerlineException.badRequest(
-                    "%s has a column '%s' that may hold other values than its folder's, %s.%s"
-                            .formatted(locationOf(path), column.name(), value, REMEDY));
-        }
     }
 
     private StoredSchema admit(StoredSchema schema, String location) {
@@ -159,7 +123,7 @@ public final class ParquetFolder implements FileSource {
     @Override
     public TableDefinition definition() {
         synchronized (row) {
-            return partitions.tableOf(row.fields());
+            return partitions.tableOf(row.fields()).withProperties(Map.of(SpareRoot.REUSES_NAMES, "true"));
         }
     }
 

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.parquet.schema.MessageType;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +32,11 @@ final class Deletes {
     private final Locations locations;
     private final long limitBytes;
 
-    /** By data file. */
-    private final Map<String, Map<Scope, Roaring64NavigableMap>> positions = new HashMap<>();
+    /** By data file, and by the sequence number of the deletes. */
+    private final Map<String, NavigableMap<Long, Roaring64NavigableMap>> positions = new HashMap<>();
 
     private Manifests.@Nullable Entry lastByEquality;
     private long heldBytes;
-
-    /** What decides whether a delete file applies. */
-    private record Scope(long sequence, String partition) {}
 
     Deletes(Manifests manifests, Locations locations, long limitBytes) {
         this.locations = locations;
@@ -71,7 +70,7 @@ final class Deletes {
                         file.number("record_count"))
                 .loadNamed(Locations.storeOf(file.location()), REMEDY);
         hold(rows.getLongSizeInBytes());
-        rowsOf(locations.of(file.text("referenced_data_file")), file).or(rows);
+        rowsOf(locations.of(file.text("referenced_data_file")), file.sequence()).or(rows);
     }
 
     private void readPositions(Manifests.Entry file) {
@@ -92,7 +91,7 @@ final class Deletes {
             input.read(group, wanted, new JsonRows(wanted), row -> {
                 if (!row.path("file_path").asText().equals(last.path)) {
                     last.path = row.path("file_path").asText();
-                    last.rows = rowsOf(locations.of(last.path), file);
+                    last.rows = rowsOf(locations.of(last.path), file.sequence());
                 }
                 last.rows.addLong(row.path("pos").asLong());
                 hold(BYTES_PER_ROW);
@@ -100,13 +99,11 @@ final class Deletes {
         }
     }
 
-    private Roaring64NavigableMap rowsOf(String dataFile, Manifests.Entry deleteFile) {
-        return positions
-                .computeIfAbsent(dataFile, unseen -> new HashMap<>(2))
-                .computeIfAbsent(new Scope(deleteFile.sequence(), deleteFile.partition()), scope -> {
-                    hold(BYTES_PER_FILE + dataFile.length() + scope.partition.length());
-                    return new Roaring64NavigableMap();
-                });
+    private Roaring64NavigableMap rowsOf(String dataFile, long sequence) {
+        return positions.computeIfAbsent(dataFile, unseen -> new TreeMap<>()).computeIfAbsent(sequence, unseen -> {
+            hold(BYTES_PER_FILE + dataFile.length());
+            return new Roaring64NavigableMap();
+        });
     }
 
     private void hold(long bytes) {
@@ -122,16 +119,6 @@ final class Deletes {
         if (lastByEquality != null && dataFile.sequence() < lastByEquality.sequence()) {
             throw LedgerlineException.badRequest("The Iceberg table has equality deletes, such as "
                     + lastByEquality.location() + ", which may apply to " + dataFile.location() + "." + REMEDY);
-        }
-    }
-
-    /** The specification applies no other deletes, and Iceberg's readers apply some. */
-    void requireInItsPartition(Manifests.Entry dataFile) {
-        for (Scope scope : positions.getOrDefault(dataFile.location(), Map.of()).keySet()) {
-            if (scope.sequence >= dataFile.sequence() && !scope.partition.equals(dataFile.partition())) {
-                throw LedgerlineException.badRequest("The Iceberg table has position deletes for " + dataFile.location()
-                        + " in another partition than that file's, which not all readers apply." + REMEDY);
-            }
         }
     }
 
@@ -152,11 +139,10 @@ final class Deletes {
 
     synchronized Roaring64NavigableMap of(String dataFile, long sequence) {
         Roaring64NavigableMap all = new Roaring64NavigableMap();
-        positions.getOrDefault(dataFile, Map.of()).forEach((scope, rows) -> {
-            if (scope.sequence >= sequence) {
-                all.or(rows);
-            }
-        });
+        NavigableMap<Long, Roaring64NavigableMap> bySequence = positions.get(dataFile);
+        if (bySequence != null) {
+            bySequence.tailMap(sequence, true).values().forEach(all::or);
+        }
         return all;
     }
 }

@@ -8,12 +8,9 @@ import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.Leaf;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.cache.Stores;
-import dev.ledgerline.core.memory.MemoryBudget;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.delta.importer.FileSource;
 import dev.ledgerline.delta.importer.Layouts;
-import dev.ledgerline.delta.importer.SourceFiles;
-import dev.ledgerline.delta.importer.StoredValues;
 import dev.ledgerline.parquet.FileColumn;
 import dev.ledgerline.parquet.ForeignFooter;
 import dev.ledgerline.parquet.StoredSchema;
@@ -39,14 +36,13 @@ public final class IcebergSnapshot implements FileSource {
     private final Deletes deletes;
     private final Partitions partitions;
     private final Store root;
-    private final StoredValues storedValues;
     private final Layouts<Integer> layouts = new Layouts<>();
     private final List<FileShape> shapes = new ArrayList<>();
     private final Map<FileShape, Long> bytes = new HashMap<>();
     private final List<Map<List<String>, String>> newNames = new ArrayList<>();
 
-    /** Of the files that have deletes, by their paths and {@link File#deletes}. */
-    private final Map<List<String>, Long> sequences = new ConcurrentHashMap<>();
+    /** Of the files that have deletes. */
+    private final Map<String, Long> sequences = new ConcurrentHashMap<>();
 
     /** The innermost that holds all data files. Null while none is known. */
     private @Nullable String commonFolder;
@@ -59,11 +55,10 @@ public final class IcebergSnapshot implements FileSource {
     /**
      * Reads the metadata and all manifests, and refuses what they show not to fit.
      *
-     * @param movedTo where the table's folder is now, or null if it is where the metadata says
      * @param deletesBytes the memory for the positions of deleted rows
      */
-    public IcebergSnapshot(String metadataFile, @Nullable String movedTo, long deletesBytes, MemoryBudget memory) {
-        metadata = new TableMetadata(metadataFile, movedTo);
+    public IcebergSnapshot(String metadataFile, long deletesBytes) {
+        metadata = new TableMetadata(metadataFile);
         schema = new IcebergSchema(metadata.schema());
         nodes = TableDefinition.of(schema.columns(), List.of()).nodes();
         manifests = new Manifests(metadata);
@@ -73,7 +68,6 @@ public final class IcebergSnapshot implements FileSource {
         String own = metadata.locations().actual();
         prefix = (commonFolder == null || (commonFolder + "/").startsWith(own + "/") ? own : commonFolder) + "/";
         root = Stores.open(prefix);
-        storedValues = new StoredValues(root, memory);
     }
 
     private void inspect(Manifests.Entry file) {
@@ -81,7 +75,6 @@ public final class IcebergSnapshot implements FileSource {
             throw refusal(file.location(), "is " + file.text("file_format") + ", and not Parquet");
         }
         deletes.requireNoneByEquality(file);
-        deletes.requireInItsPartition(file);
         partitions.narrowTo(file);
         String folder = Objects.requireNonNullElse(commonFolder, Locations.folderOf(file.location()));
         while (!file.location().startsWith(folder + "/")) {
@@ -112,17 +105,6 @@ public final class IcebergSnapshot implements FileSource {
         return "iceberg:" + metadata.uuid();
     }
 
-    @Override
-    public String terms() {
-        return metadata.schema() + " " + metadata.property(TableMetadata.NAME_MAPPING);
-    }
-
-    /** Iceberg's own writers use each name once, but {@code add_files} takes any program's files. */
-    @Override
-    public boolean mayWriteAgain(String path) {
-        return !FileSource.hasRandomName(path);
-    }
-
     /** A column that was dropped and added again has its old name and type, so only its id tells. */
     @Override
     public void follow(TableDefinition table) {
@@ -143,7 +125,7 @@ public final class IcebergSnapshot implements FileSource {
             String path = file.location().substring(prefix.length());
             String deleted = deletes.idOf(file.location(), file.sequence());
             if (!deleted.isEmpty()) {
-                sequences.put(List.of(path, deleted), file.sequence());
+                sequences.put(path, file.sequence());
             }
             action.accept(new File(
                     path,
@@ -167,7 +149,6 @@ public final class IcebergSnapshot implements FileSource {
             bytes.merge(shape, file.size(), Long::sum);
         }
         requireIdentitiesStored(file, shape, location);
-        requirePartitionAsStored(file, footer, shape, location);
         return new Described(
                 footer.statistics((path, type) -> {
                     Leaf leaf = shape.leaves().get(path);
@@ -233,26 +214,6 @@ public final class IcebergSnapshot implements FileSource {
         }
     }
 
-    /** Where the two differ, some of Iceberg's readers give the manifest's value and others the file's. */
-    private void requirePartitionAsStored(File file, ForeignFooter footer, FileShape shape, String location) {
-        Map<Integer, String> names = shape.namesById();
-        for (Field column : footer.rows() > 0 ? partitions.columns() : List.<Field>of()) {
-            String name = names.get(column.mappingId());
-            if (name == null) {
-                continue;
-            }
-            ForeignFooter withChunks = name.equals(column.name())
-                    ? footer
-                    : new SourceFiles(this).reading(file, bytes -> new ForeignFooter(bytes, name::equals));
-            String value = file.partitionValues().get(column.name());
-            if (!storedValues.holdsOnly(
-                    value, Field.of(name, column.type()), footer.columns(location), withChunks, file.path())) {
-                throw refusal(
-                        location, "may hold other values in '" + column.name() + "' than its manifest's, " + value);
-            }
-        }
-    }
-
     @Override
     public TableDefinition definition() {
         PhysicalNames names = new PhysicalNames(nodes, bytes, earlier);
@@ -270,8 +231,7 @@ public final class IcebergSnapshot implements FileSource {
 
     @Override
     public Roaring64NavigableMap deletedRows(File file) {
-        return deletes.of(
-                prefix + file.path(), Objects.requireNonNull(sequences.get(List.of(file.path(), file.deletes()))));
+        return deletes.of(prefix + file.path(), Objects.requireNonNull(sequences.get(file.path())));
     }
 
     @Override

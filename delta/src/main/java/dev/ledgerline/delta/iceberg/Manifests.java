@@ -2,12 +2,8 @@ package dev.ledgerline.delta.iceberg;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.ErrorCode;
-import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import java.io.IOException;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,17 +11,16 @@ import java.util.function.Consumer;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
-import org.apache.avro.generic.GenericFixed;
 import org.apache.avro.generic.GenericRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The live files of a snapshot. It holds one block of the list of manifests, and one of a manifest. */
+/** The live files of a snapshot. It holds the list of manifests, and one block of one of them. */
 final class Manifests {
     private static final int DELETED = 2;
 
     private final Locations locations;
     private final JsonNode summary;
-    private final @Nullable String list;
+    private final List<Manifest> manifests = new ArrayList<>();
 
     /** @param liveFiles -1 if the list does not say */
     private record Manifest(String location, boolean hasDeletes, int spec, long sequence, long liveFiles) {}
@@ -40,25 +35,6 @@ final class Manifests {
             return Manifests.number(file, field, -1);
         }
 
-        /** Equal for the files of one partition, even if a column was widened between their manifests. */
-        String partition() {
-            GenericRecord values = (GenericRecord) file.get("partition");
-            List<@Nullable String> texts = new ArrayList<>();
-            for (int i = 0; i < values.getSchema().getFields().size(); i++) {
-                texts.add(values.get(i) == null ? null : textOf(values.get(i)));
-            }
-            return spec + new String(Json.toBytes(texts), StandardCharsets.UTF_8);
-        }
-
-        private static String textOf(Object value) {
-            if (value instanceof GenericFixed fixed) {
-                return new BigInteger(fixed.bytes()).toString();
-            } else if (value instanceof ByteBuffer bytes) {
-                return StandardCharsets.ISO_8859_1.decode(bytes.duplicate()).toString();
-            }
-            return value instanceof Float number ? Double.toString(number) : value.toString();
-        }
-
         String text(String field) {
             return Objects.toString(valueOf(file, field), "");
         }
@@ -67,19 +43,21 @@ final class Manifests {
     Manifests(TableMetadata table) {
         locations = table.locations();
         summary = table.snapshot().path("summary");
-        list = table.manifestList();
+        if (table.snapshot().isObject()) {
+            forEachRecord(locations.of(table.snapshot().path("manifest-list").asText()), this::add);
+        }
     }
 
     /** Iceberg before 1.5 had the second names. */
-    private Manifest manifestOf(GenericRecord listed) {
+    private void add(GenericRecord listed) {
         long added = number(listed, "added_files_count", number(listed, "added_data_files_count", -1));
         long existing = number(listed, "existing_files_count", number(listed, "existing_data_files_count", -1));
-        return new Manifest(
+        manifests.add(new Manifest(
                 locations.of(listed.get("manifest_path")),
                 number(listed, "content", 0) != 0,
                 (int) number(listed, "partition_spec_id", 0),
                 number(listed, "sequence_number", 0),
-                added < 0 || existing < 0 ? -1 : added + existing);
+                added < 0 || existing < 0 ? -1 : added + existing));
     }
 
     void forEachDataFile(Consumer<Entry> action) {
@@ -93,34 +71,28 @@ final class Manifests {
     /** An Avro file that is cut between two blocks looks whole, so the entries are counted. */
     private void forEach(boolean ofDeletes, String total, Consumer<Entry> action) {
         long[] found = {0};
-        if (list != null) {
-            forEachRecord(list, listed -> {
-                Manifest manifest = manifestOf(listed);
-                found[0] += manifest.hasDeletes == ofDeletes ? forEachIn(manifest, action) : 0;
+        for (Manifest manifest : manifests) {
+            if (manifest.hasDeletes != ofDeletes) {
+                continue;
+            }
+            long before = found[0];
+            forEachRecord(manifest.location, entry -> {
+                if (number(entry, "status", DELETED) != DELETED) {
+                    GenericRecord file = (GenericRecord) entry.get("data_file");
+                    long sequence = number(entry, "sequence_number", manifest.sequence);
+                    action.accept(new Entry(locations.of(file.get("file_path")), manifest.spec, sequence, file));
+                    found[0]++;
+                }
             });
+            if (manifest.liveFiles >= 0 && manifest.liveFiles != found[0] - before) {
+                throw cutShort(manifest.location, found[0] - before, manifest.liveFiles);
+            }
         }
         // Some writers have overstated these, so only a list without any such file is held to them.
         if (found[0] == 0 && summary.path(total).asLong() > 0) {
             throw cutShort(
                     "The snapshot's manifest list", 0, summary.path(total).asLong());
         }
-    }
-
-    /** Returns how many there are. */
-    private long forEachIn(Manifest manifest, Consumer<Entry> action) {
-        long[] found = {0};
-        forEachRecord(manifest.location, entry -> {
-            if (number(entry, "status", DELETED) != DELETED) {
-                GenericRecord file = (GenericRecord) entry.get("data_file");
-                long sequence = number(entry, "sequence_number", manifest.sequence);
-                action.accept(new Entry(locations.of(file.get("file_path")), manifest.spec, sequence, file));
-                found[0]++;
-            }
-        });
-        if (manifest.liveFiles >= 0 && manifest.liveFiles != found[0]) {
-            throw cutShort(manifest.location, found[0], manifest.liveFiles);
-        }
-        return found[0];
     }
 
     private static LedgerlineException cutShort(String what, long found, long stated) {

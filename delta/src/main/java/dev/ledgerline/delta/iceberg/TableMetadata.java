@@ -2,18 +2,19 @@ package dev.ledgerline.delta.iceberg;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One of a table's metadata files. */
 final class TableMetadata {
-    static final String NAME_MAPPING = "schema.name-mapping.default";
-
     private static final int NEWEST_FORMAT = 3;
 
     private final String file;
@@ -21,10 +22,9 @@ final class TableMetadata {
     private final JsonNode snapshot;
     private final Locations locations;
 
-    /** @param movedTo where the table's folder is now, or null if it is where the file says */
-    TableMetadata(String given, @Nullable String movedTo) {
+    TableMetadata(String given) {
         file = Locations.plain(given);
-        json = CurrentMetadata.read(file);
+        json = read();
         int format = json.path("format-version").asInt();
         if (format < 1 || !json.path("location").isTextual()) {
             throw refusal("is not an Iceberg table's metadata");
@@ -38,19 +38,31 @@ final class TableMetadata {
         if (current != -1 && !snapshot.path("manifest-list").isTextual()) {
             throw refusal("has a snapshot without a manifest list. Commit to the table with a newer Iceberg first");
         }
-        String stated = Locations.plain(json.path("location").asText());
-        locations = new Locations(stated, movedTo == null ? stated : Locations.plain(movedTo));
-        String list = manifestList();
-        if (list != null && !Locations.exists(list)) {
-            throw refusal("names the manifest list " + list + ", which is missing. If the table's folder is no longer "
-                    + stated + ", give its place with --moved-to");
+        locations = locate(Locations.plain(json.path("location").asText()));
+    }
+
+    private JsonNode read() {
+        try (InputStream stored = Locations.open(file)) {
+            boolean isZipped = file.endsWith(".gz.metadata.json") || file.endsWith(".gz");
+            return Json.mapper().readTree(isZipped ? new GZIPInputStream(stored) : stored);
+        } catch (IOException e) {
+            throw new LedgerlineException(
+                    ErrorCode.BAD_REQUEST,
+                    file + " is not an Iceberg table's metadata, since it is no JSON. Nothing was imported.",
+                    e);
         }
     }
 
-    /** Null if the table has no snapshot. */
-    @Nullable
-    String manifestList() {
-        return snapshot.isObject() ? locations.of(snapshot.path("manifest-list").asText()) : null;
+    /** A table that was moved as a whole is found around its metadata file. */
+    private Locations locate(String stated) {
+        Locations asStated = new Locations(stated, stated);
+        String folder = Locations.folderOf(file);
+        boolean wasMoved = !file.startsWith(stated + "/")
+                && Locations.nameOf(folder).equals("metadata")
+                && snapshot.isObject()
+                && Locations.exists(new Locations(stated, Locations.folderOf(folder))
+                        .of(snapshot.path("manifest-list").asText()));
+        return wasMoved ? new Locations(stated, Locations.folderOf(folder)) : asStated;
     }
 
     Locations locations() {
@@ -100,7 +112,7 @@ final class TableMetadata {
     /** For files without field ids: by the id of a struct, or 0 for the row, its fields' ids by name. Null if there is none. */
     @Nullable
     Map<Integer, Map<String, Integer>> nameMapping() {
-        String text = property(NAME_MAPPING);
+        String text = property("schema.name-mapping.default");
         if (text == null) {
             return null;
         }

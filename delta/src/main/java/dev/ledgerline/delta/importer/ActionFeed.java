@@ -1,14 +1,10 @@
 package dev.ledgerline.delta.importer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.action.JsonBuffer;
-import dev.ledgerline.core.runtime.Cores;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
@@ -16,8 +12,6 @@ import java.util.function.ObjIntConsumer;
 /** Rewrites one worker's Delta actions as the lines of a commit, and passes them on in chunks. Not thread-safe. */
 final class ActionFeed {
     private static final int CHUNK_BYTES = 2 << 20;
-    private static final String CHECKSUM = ",\"crc32c\":";
-    private static final String ROOM_FOR_CHECKSUM = " ".repeat(CHECKSUM.length() + 10);
 
     private final List<Field> partitionColumns;
     private final String root;
@@ -26,12 +20,7 @@ final class ActionFeed {
     private final long oldestRemovalMillis;
     private final ObjIntConsumer<JsonBuffer> chunks;
     private final JsonBuffer lines = new JsonBuffer(1 << 16);
-    private final Cores cores;
-    private final List<Unsummed> unsummed = new ArrayList<>();
     private int count;
-
-    /** A file whose spare is a copy. Its line has blanks at that place, since one file at a time would be slow to read. */
-    private record Unsummed(String path, long size, int place) {}
 
     /**
      * @param oldestRemovalMillis earlier removes have expired, and are left out
@@ -42,9 +31,7 @@ final class ActionFeed {
             DataFiles dataFiles,
             PartitionTimes times,
             long oldestRemovalMillis,
-            Cores cores,
             ObjIntConsumer<JsonBuffer> chunks) {
-        this.cores = cores;
         this.partitionColumns = table.partitionColumns();
         this.root = Objects.requireNonNull(table.root());
         this.dataFiles = dataFiles;
@@ -77,13 +64,6 @@ final class ActionFeed {
     }
 
     void flush() {
-        cores.forEachBlocking(unsummed.size(), i -> {
-            Unsummed file = unsummed.get(i);
-            Long sum = dataFiles.checksumOf(file.path, file.size);
-            byte[] field = (sum == null ? "" : CHECKSUM + sum).getBytes(UTF_8);
-            System.arraycopy(field, 0, lines.array(), file.place, field.length);
-        });
-        unsummed.clear();
         chunks.accept(lines, count);
         lines.clear();
         count = 0;
@@ -99,15 +79,10 @@ final class ActionFeed {
         dataFiles.checkColumnIds(name);
         lines.raw("{\"add\":{\"path\":").string(add.path()).raw(",\"size\":");
         if (add.deleted() == null) {
-            long size = add.fields().path("size").asLong(-1);
-            lines.number(size).raw(",\"root\":").string(root);
-            if (dataFiles.keep(add.path())) {
-                unsummed.add(new Unsummed(add.path(), size, lines.size()));
-                lines.raw(ROOM_FOR_CHECKSUM);
-            }
+            dataFiles.keep(add.path());
+            lines.number(add.fields().path("size").asLong(-1)).raw(",\"root\":").string(root);
         } else {
-            long size = dataFiles.copyWithout(name, add.deleted(), add.path());
-            lines.number(size).raw(CHECKSUM).number(dataFiles.checksumOfCopy(add.path(), size));
+            lines.number(dataFiles.copyWithout(name, add.deleted(), add.path()));
         }
         lines.raw(",\"modificationTime\":")
                 .number(Math.max(0, add.fields().path("modificationTime").asLong()));

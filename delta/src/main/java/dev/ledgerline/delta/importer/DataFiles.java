@@ -6,49 +6,38 @@ import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.disk.ForeignFiles;
-import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.delta.log.DeletionVector;
 import dev.ledgerline.delta.parquet.ParquetInput;
 import dev.ledgerline.delta.parquet.ParquetOutput;
-import dev.ledgerline.parquet.FileChecksum;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** What an import does with data files. Thread-safe. */
 final class DataFiles {
     private final Store source;
     private final Store target;
-    private final Predicate<String> spare;
+    private final Consumer<String> link;
     private final Consumer<String> beforeCopy;
     private final long rowGroupBytes;
     private final Map<Integer, String> namesById = new HashMap<>();
     private final List<Field> columns;
 
-    /**
-     * Serves one attempt.
-     *
-     * @param spare gives a file its spare, and says whether that is a copy
-     * @param mappedById whether Delta's readers find the source's columns by id, where Ledgerline's go by name
-     */
+    /** @param mappedById whether Delta's readers find the source's columns by id, where Ledgerline's go by name */
     DataFiles(
             Store source,
             Store target,
-            Predicate<String> spare,
+            Consumer<String> link,
             Consumer<String> beforeCopy,
             TableDefinition table,
             boolean mappedById,
@@ -56,7 +45,7 @@ final class DataFiles {
         this.source = source;
         this.columns = table.schema();
         this.target = target;
-        this.spare = spare;
+        this.link = link;
         this.beforeCopy = beforeCopy;
         this.rowGroupBytes = rowGroupBytes;
         for (Field field : Fields.all(table.schema())) {
@@ -66,30 +55,10 @@ final class DataFiles {
         }
     }
 
-    /** Secures a file that stays in Delta's folder against a power cut and Delta's vacuum. Returns whether it is copied. */
-    boolean keep(String name) {
+    /** Secures a file that stays in Delta's folder against a power cut, and against Delta's vacuum. */
+    void keep(String name) {
         ForeignFiles.makeDurableIfNew(source, name);
-        return spare.test(name);
-    }
-
-    /** Of a file in Delta's folder. Null if it is not there with that size, which is for the spares to judge. */
-    @Nullable
-    Long checksumOf(String name, long size) {
-        if (!source.isRemote()) {
-            Path file = Path.of(source.location(), name);
-            return Files.isReadable(file) && file.toFile().length() == size
-                    ? FileChecksum.of(file, file.toString())
-                    : null;
-        }
-        try {
-            return FileChecksum.of(source, name, size);
-        } catch (CorruptException absentOrShorter) {
-            return null;
-        }
-    }
-
-    long checksumOfCopy(String copyName, long size) {
-        return FileChecksum.of(target, copyName, size);
+        link.accept(name);
     }
 
     /** Refuses a file in which going by name would read other columns than going by id. */

@@ -42,9 +42,9 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +131,7 @@ public final class DeltaImport {
                 return update(ledger.table(name), source, null, newest, spares);
             }
             DeltaImport first = newest.get();
-            Table created = ledger.create(name, first.definition.requiringFiles(true));
+            Table created = ledger.create(name, first.definition);
             return ImportedTable.fillOrDrop(created, source, () -> update(created, source, first, newest, spares));
         }
     }
@@ -429,7 +429,7 @@ public final class DeltaImport {
             // The table may have widened a column, and Delta not.
             ActionSchema schema = ActionSchema.ofDeltaLog(definition).forUnstatedVersion();
             try (ChangeBuilder builder = new ChangeBuilder(schema, runs, 0, resources)) {
-                sorted = actions.apply(sortInto(builder, table, onlyMovesRows ? path -> false : spares()::keep));
+                sorted = actions.apply(sortInto(builder, table, onlyMovesRows ? path -> {} : spares()::keep));
             }
             return comparison.of(
                     new Difference(definition, held, table::newRun, new Workers(resources).bytesEach(), onlyMovesRows),
@@ -438,13 +438,13 @@ public final class DeltaImport {
         }
     }
 
-    private LogSort sortInto(ChangeBuilder builder, Table table, Predicate<String> spare) {
+    private LogSort sortInto(ChangeBuilder builder, Table table, Consumer<String> link) {
         WriteNotes notes = new WriteNotes(table.folder(), resources.platform());
         String tableId = table.describe(At.newest()).id();
         DataFiles dataFiles = new DataFiles(
                 source,
                 table.folder(),
-                spare,
+                link,
                 copy -> noteNames.addAll(notes.write(tableId, List.of(copy), WriteNotes.Author.IMPORT)),
                 definition,
                 header.mapsColumnsById(),

@@ -14,7 +14,6 @@ import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.run.lookup.KeyBatch;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.delta.log.LiveFiles;
-import dev.ledgerline.parquet.ImportedCopies;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -143,7 +142,7 @@ final class Difference {
 
     private boolean isAsImported(String path, int liveRow) {
         int flags = (int) live.flags().get(liveRow);
-        return !RowBatch.hasVector(flags) && ((flags & RowBatch.EXTERNAL) != 0 || ImportedCopies.isOne(path));
+        return !RowBatch.hasVector(flags) && ((flags & RowBatch.EXTERNAL) != 0 || FileAction.isCopy(path));
     }
 
     private static void markAsNoChange(RowBatch actions, int row) {

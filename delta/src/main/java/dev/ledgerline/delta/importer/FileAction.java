@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.delta.log.DeletionVector;
 import dev.ledgerline.delta.log.LogPaths;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ record FileAction(
         @Nullable String name,
         @Nullable DeletionVector deleted) {
     private static final int LONGEST_KEY_BYTES = 1024;
+    private static final Pattern COPY =
+            Pattern.compile("\\.\\p{XDigit}{8}-\\p{XDigit}{4}-3[-\\p{XDigit}]{21}\\.parquet$");
 
     static FileAction of(String kind, JsonNode fields, String root) {
         String name = LogPaths.nameUnder(root, fields.path("path").asText(""));
@@ -32,6 +35,11 @@ record FileAction(
     String path() {
         String path = name == null ? fields.path("path").asText() : name;
         return deleted == null ? path : path.replaceFirst("\\.parquet$", "") + "." + deleted.id() + ".parquet";
+    }
+
+    /** Whether the {@link #path} is that of a copy. */
+    static boolean isCopy(String path) {
+        return COPY.matcher(path).find();
     }
 
     byte[] key() {

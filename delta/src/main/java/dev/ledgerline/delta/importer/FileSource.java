@@ -7,19 +7,16 @@ import dev.ledgerline.parquet.ForeignFooter;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Parquet files that are to become a table, of which only their footers tell all that it needs. Serves one import. */
 public interface FileSource {
-    Pattern RANDOM_ID = Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}");
-
     /**
      * A data file, as it is listed.
      *
      * @param path under the root
-     * @param tag changes whenever the file does: on S3 its ETag. Null if that is not known
+     * @param tag its ETag, if that is known
      * @param rows -1 if that is not known
      * @param deletes tells the rows that are deleted from it from any others, and is empty if none is
      * @param spec the id of its partition spec in Iceberg
@@ -32,11 +29,7 @@ public interface FileSource {
             Map<String, @Nullable String> partitionValues,
             long rows,
             String deletes,
-            int spec) {
-        File foundWith(long time, @Nullable String foundTag) {
-            return new File(path, size, time, foundTag, partitionValues, rows, deletes, spec);
-        }
-    }
+            int spec) {}
 
     /** What a footer has told. The shape is the same for all files that store the same fields under the same names. */
     record Described(FileStatistics statistics, int shape) {}
@@ -50,15 +43,9 @@ public interface FileSource {
     /** Tells it from anything else that may be in that folder. */
     String identity();
 
-    /** All but the file itself that decides what {@link #describe} makes of one. A table's files are judged anew if it changes. */
-    String terms();
-
-    /** Whether its writers may write into this file, or give its name to another. */
-    boolean mayWriteAgain(String path);
-
-    /** Writers that put a random id into each name do not use one again. */
-    static boolean hasRandomName(String path) {
-        return RANDOM_ID.matcher(path.substring(path.lastIndexOf('/') + 1)).find();
+    /** Whether its writers may give a file's name to another. */
+    default boolean reusesNames() {
+        return false;
     }
 
     /** Comes first, if the table holds files of an earlier import. */

@@ -3,7 +3,6 @@ package dev.ledgerline.delta.importer;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.CommitKind;
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Field;
@@ -11,8 +10,6 @@ import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.Catalog;
 import dev.ledgerline.core.catalog.Placement;
-import dev.ledgerline.core.runtime.Platform;
-import dev.ledgerline.core.staging.WriteNotes;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.delta.log.LogMark;
@@ -27,7 +24,6 @@ public final class ImportedTable {
     static final String OPERATION = "import";
     static final int OLD_COMMITS = 100;
 
-    private static final int NOTES_PER_PAGE = 1000;
     private static final String REMEDY = " Import into a new table, or drop this one first.";
 
     private ImportedTable() {}
@@ -59,37 +55,17 @@ public final class ImportedTable {
             try {
                 drop(empty, source);
             } catch (LedgerlineException kept) {
-                if (kept.code() == ErrorCode.NOT_FOUND) {
-                    // Its copies went with it, which this import may have taken for damage.
-                    throw new LedgerlineException(
-                            ErrorCode.CONFLICT,
-                            "The table '" + empty.name() + "' was dropped meanwhile, perhaps by another import that"
-                                    + " found other columns. This one imported nothing.",
-                            failure);
-                }
                 failure.addSuppressed(kept);
             }
             throw failure;
         }
     }
 
-    /** With its spares and copies. Conflicts if it has had a commit. */
+    /** Conflicts if it has had a commit. */
     static void drop(Table empty, Store source) {
         Store folder = empty.folder();
-        String id = empty.describe(At.newest()).id();
         empty.drop(null, 0L);
         Spares.discard(source, folder);
-        WriteNotes notes = new WriteNotes(folder, Platform.system());
-        for (List<String> page = notes.notesAfter("", NOTES_PER_PAGE);
-                !page.isEmpty();
-                page = notes.notesAfter(page.get(page.size() - 1), NOTES_PER_PAGE)) {
-            for (String note : page) {
-                if (notes.authorOf(note) == WriteNotes.Author.IMPORT) {
-                    folder.delete(notes.pathsIn(note, id));
-                    folder.delete(List.of(note));
-                }
-            }
-        }
     }
 
     /** @param title what messages call the source */

@@ -56,12 +56,11 @@ final class LogSort {
             long oldestRemovalMillis,
             BiConsumer<ActionFeed, FileAction> take) {
         Replay replay = new Replay(files, resources);
-        ActionFeed gone = new ActionFeed(table, dataFiles, times, oldestRemovalMillis, resources.cores(), this::feed);
+        ActionFeed gone = new ActionFeed(table, dataFiles, times, oldestRemovalMillis, this::feed);
         replay.reconcile(held, gone::remove);
         gone.flush();
         new Workers(resources).run(files.size(), draw -> {
-            ActionFeed actions =
-                    new ActionFeed(table, dataFiles, times, oldestRemovalMillis, resources.cores(), this::feed);
+            ActionFeed actions = new ActionFeed(table, dataFiles, times, oldestRemovalMillis, this::feed);
             for (int file = draw.getAsInt(); file >= 0; file = draw.getAsInt()) {
                 replay.forEachNewest(file, action -> take.accept(actions, action));
             }

@@ -17,10 +17,13 @@ import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +48,7 @@ final class Spares implements AutoCloseable {
     private final boolean wasFilledEarlier;
     private final boolean mayCopy;
     private final boolean hadSpares;
-    private final Set<String> unlinked = new LinkedHashSet<>();
+    private final Map<String, Store.Dated> unlinked = new LinkedHashMap<>();
 
     /** Some of the files that are neither in Delta's folder nor among the spares. */
     private final Set<String> absent = new LinkedHashSet<>();
@@ -78,21 +81,7 @@ final class Spares implements AutoCloseable {
     }
 
     /** Makes up for earlier imports that kept no spares. Older versions need those of the removed files. */
-    void keepEarlier() {
-        // Such a spare is its entry's, while Delta may have given the path to another file since.
-        keepEarlier(wasFilledEarlier, this::keep);
-    }
-
-    /** The same, but it replaces no spare, and copies the files that must not be linked. */
-    void keepLacking(Predicate<String> mayLink) {
-        keepEarlier(true, path -> {
-            if (!mayLink.test(path) || !link(path)) {
-                keepUnlinked(path);
-            }
-        });
-    }
-
-    private synchronized void keepEarlier(boolean trustsSpares, Consumer<String> keep) {
+    synchronized void keepEarlier() {
         if (isRecorded) {
             return;
         }
@@ -102,11 +91,11 @@ final class Spares implements AutoCloseable {
             return;
         }
         begin();
-        view.files().forEach(run -> keepAll(run, RowBatch.EXTERNAL, trustsSpares, keep));
+        view.files().forEach(run -> keepAll(run, RowBatch.EXTERNAL));
         makeDurable();
         sparedVersion = absent.isEmpty() && !hasPassedOver ? view.version() : -1;
         boolean hasFiles = hasKeptAny;
-        table.vacuum().removalRecords().forEach(run -> keepAll(run, 0, trustsSpares, keep));
+        table.vacuum().removalRecords().forEach(run -> keepAll(run, 0));
         makeDurable();
         if (sparedVersion >= 0 && hasFiles) {
             record();
@@ -124,63 +113,23 @@ final class Spares implements AutoCloseable {
         hasPassedOver = false;
     }
 
-    /**
-     * For a file that Delta's log adds. It replaces the spare of an earlier file of that path.
-     *
-     * @return whether the spare is to be a copy
-     */
-    boolean keep(String path) {
-        if (!Names.isValid(path)) {
-            return false;
-        } else if (links != null && links.link(path)) {
-            hasKeptAny = true;
-            return false;
-        }
-        return keepUnlinked(path);
+    /** For a file that Delta's log adds. It replaces the spare of an earlier file of that path. */
+    void keep(String path) {
+        keep(Store.Dated.named(path), true);
     }
 
-    private boolean keepUnlinked(String path) {
-        boolean isAbsent = originals.of(path) == FolderLook.Presence.ABSENT;
-        if (!hadSpares && isAbsent) {
+    /** The same for one of which more is known. A copy within S3 is then sure to be of that very file. */
+    void keep(Store.Dated file, boolean mayLink) {
+        String path = file.name();
+        if (!Names.isValid(path)) {
+            return;
+        }
+        if (mayLink && links != null && links.link(path)) {
+            hasKeptAny = true;
+        } else if (!hadSpares && originals.of(path) == FolderLook.Presence.ABSENT) {
             noteAbsent(path);
         } else {
-            copyLater(path);
-        }
-        return mayCopy && !isAbsent;
-    }
-
-    /** False if the file cannot be linked, or if the path has the spare of another. */
-    boolean link(String path) {
-        boolean isLinked = links != null && Names.isValid(path) && links.linkIfFree(path);
-        if (isLinked) {
-            hasKeptAny = true;
-        }
-        return isLinked;
-    }
-
-    /** Lets a file that could not be linked go without a spare, unless the table wants copies or another's would stand for it. */
-    synchronized boolean doWithout(String path) {
-        boolean may = !mayCopy && (links == null || folder.store().size(path) < 0);
-        hasPassedOver |= may;
-        return may;
-    }
-
-    /** Puts copies in the place of the links that these paths have. */
-    void separate(Predicate<String> isChosen) {
-        if (links != null) {
-            forEachPage(paths -> {
-                List<String> chosen = paths.stream().filter(isChosen).toList();
-                cores.forEachBlocking(chosen.size(), i -> links.separate(chosen.get(i)));
-            });
-            links.sync();
-        }
-    }
-
-    /** The paths that have spares. */
-    void forEachPage(Consumer<List<String>> action) {
-        List<String> page = folder.store().list("", "", COPIES_AT_ONCE);
-        for (; !page.isEmpty(); page = folder.store().list("", page.get(page.size() - 1), COPIES_AT_ONCE)) {
-            action.accept(page);
+            copyLater(file);
         }
     }
 
@@ -213,6 +162,12 @@ final class Spares implements AutoCloseable {
                     + (isRecorded || wasFilledEarlier ? "" : " --no-copies takes the entry as it is."));
         }
         sparedVersion = -1;
+    }
+
+    /** Makes the spares durable, and gives the location of a file that could get none since it has gone or changed. */
+    synchronized Optional<String> findAbsent() {
+        makeDurable();
+        return absent.stream().findFirst().map(path -> source.location() + "/" + path);
     }
 
     /** Whether the log says that the table keeps spares. */
@@ -249,15 +204,16 @@ final class Spares implements AutoCloseable {
         }
     }
 
-    private synchronized void copyLater(String path) {
-        unlinked.add(path);
+    private synchronized void copyLater(Store.Dated file) {
+        unlinked.put(file.name(), file);
         if (unlinked.size() == COPIES_AT_ONCE) {
             startCopies();
         }
     }
 
     private void startCopies() {
-        List<String> paths = List.copyOf(unlinked);
+        Map<String, Store.Dated> files = Map.copyOf(unlinked);
+        List<String> paths = List.copyOf(unlinked.keySet());
         unlinked.clear();
         if (!mayCopy) {
             // A copy that an unfinished import has left must not stand for a later file of its path.
@@ -270,10 +226,14 @@ final class Spares implements AutoCloseable {
         paths.forEach(path -> (originals.of(path) == FolderLook.Presence.ABSENT ? gone : wanted).add(path));
         int count = paths.size();
         batches.start(() -> {
-            gone.addAll(copy(wanted));
+            gone.addAll(copy(wanted.stream().map(files::get).toList()));
             return () -> {
                 List<String> lacking = lackingAmong(gone);
                 lacking.forEach(this::noteAbsent);
+                // A spare that is there may be that of an earlier file, which a folder's writer has replaced.
+                gone.stream()
+                        .filter(path -> Objects.requireNonNull(files.get(path)).tag() != null)
+                        .forEach(this::noteAbsent);
                 hasKeptAny |= lacking.size() < count;
             };
         });
@@ -297,7 +257,7 @@ final class Spares implements AutoCloseable {
     }
 
     /** Returns those that Delta's folder lacks. */
-    private List<String> copy(List<String> files) {
+    private List<String> copy(List<Store.Dated> files) {
         try {
             return copies.copy(files, hadSpares);
         } catch (LedgerlineException e) {
@@ -313,7 +273,7 @@ final class Spares implements AutoCloseable {
         }
     }
 
-    private void keepAll(MaskedRun run, int flags, boolean trustsSpares, Consumer<String> keep) {
+    private void keepAll(MaskedRun run, int flags) {
         KeyMerge files = new KeyMerge(List.of(run), 1 << 16);
         for (boolean more = files.advance(); more; ) {
             List<String> paths = new ArrayList<>();
@@ -323,9 +283,10 @@ final class Spares implements AutoCloseable {
                     paths.add(files.cursor().path());
                 }
             }
-            List<String> wanted = trustsSpares ? lackingAmong(paths) : paths;
+            // Such a spare is its entry's, while Delta may have given the path to another file since.
+            List<String> wanted = wasFilledEarlier ? lackingAmong(paths) : paths;
             hasKeptAny |= wanted.size() < paths.size();
-            wanted.forEach(keep);
+            wanted.forEach(this::keep);
         }
     }
 }

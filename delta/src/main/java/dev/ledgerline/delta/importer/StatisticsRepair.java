@@ -19,7 +19,6 @@ import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.delta.log.LiveFiles;
 import dev.ledgerline.delta.log.Workers;
-import dev.ledgerline.parquet.ImportedCopies;
 
 /**
  * Commits a table's imported files again, with only those of their statistics that an import would keep now, and
@@ -65,7 +64,7 @@ public final class StatisticsRepair {
                     for (int row = 0; row < files.rows(); row++) {
                         long flags = files.flags().get(row);
                         if ((flags & RowBatch.EXTERNAL) != 0
-                                || ImportedCopies.isOne(files.paths().text(row))) {
+                                || FileAction.isCopy(files.paths().text(row))) {
                             files.flags().set(row, flags & ~RowBatch.DATA_CHANGE);
                             line.clear();
                             writer.add(files, row, line);

@@ -23,7 +23,7 @@ final class Survey implements AutoCloseable {
     private static final int BATCH_CHARS = 4 << 20;
 
     /** @param stats as JSON */
-    record Found(FileSource.File file, String stats, int shape, boolean hasBounds) {}
+    record Found(FileSource.File file, String stats, int shape) {}
 
     private final Spill spill;
     private final Upload upload;

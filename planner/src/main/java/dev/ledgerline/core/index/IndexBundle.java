@@ -8,43 +8,33 @@ import dev.ledgerline.core.run.codec.LittleEndian;
 import dev.ledgerline.core.run.codec.MalformedException;
 import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Crc32c;
-import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /** The objects of a small run's indexes by their names, on their way from the process that built them to the others. */
 public final class IndexBundle {
-    /** Of a name's length and the content's. */
-    private static final int MOST_LENGTH_BYTES = 10;
+    public static final IndexBundle EMPTY = new IndexBundle(Map.of());
 
-    /** Views of one array. */
-    final Map<String, ByteBuffer> objects;
+    final Map<String, byte[]> objects;
 
-    private IndexBundle(Map<String, ByteBuffer> objects) {
+    IndexBundle(Map<String, byte[]> objects) {
         this.objects = objects;
     }
 
-    /** No less than a bundle of these objects takes. */
-    static long mostBytesOf(List<String> names, Store store) {
-        return Integer.BYTES
-                + names.stream()
-                        .mapToLong(name -> MOST_LENGTH_BYTES + name.getBytes(UTF_8).length + store.size(name))
-                        .sum();
+    public boolean isEmpty() {
+        return objects.isEmpty();
     }
 
-    /** Reads one object at a time. Throws {@code corrupt} if one is gone. */
-    static ByteBuffer write(List<String> names, Store store, int mostBytes) {
-        ByteSink out = new ByteSink(mostBytes + ByteSource.SLACK_BYTES);
-        for (String name : names) {
-            byte[] content = store.read(name);
-            if (content == null) {
-                throw CorruptException.missing(name);
-            }
+    public ByteBuffer toBytes() {
+        ByteSink out = new ByteSink(objects.entrySet().stream()
+                .mapToInt(object -> 2 * object.getKey().length() + object.getValue().length)
+                .sum());
+        objects.forEach((name, content) -> {
             write(name.getBytes(UTF_8), out);
             write(content, out);
-        }
+        });
         out.writeInt(Crc32c.of(out.bytes, 0, out.size));
         return ByteBuffer.wrap(out.bytes, 0, out.size);
     }
@@ -54,19 +44,17 @@ public final class IndexBundle {
         out.write(bytes, 0, bytes.length);
     }
 
-    /** Holds only the object's own {@code length} bytes. Throws {@code corrupt} if it is not as it was written. */
-    public static IndexBundle read(Store store, String name, int length) {
-        byte[] bytes = new byte[length + ByteSource.SLACK_BYTES];
-        store.readUncached(name, 0, bytes, 0, length);
-        int end = length - Integer.BYTES;
+    /** Throws {@code corrupt} if the object {@code name} is not as it was written */
+    public static IndexBundle read(String name, byte[] bytes) {
+        int end = bytes.length - Integer.BYTES;
         if (end < 0 || Crc32c.of(bytes, 0, end) != LittleEndian.getInt(bytes, end)) {
             throw new CorruptException(name, "its checksum does not match");
         }
-        ByteSource in = new ByteSource().wrap(bytes, 0, end);
-        Map<String, ByteBuffer> objects = new LinkedHashMap<>();
+        ByteSource in = new ByteSource().wrap(Arrays.copyOf(bytes, end + ByteSource.SLACK_BYTES), 0, end);
+        Map<String, byte[]> objects = new LinkedHashMap<>();
         try {
             while (in.remaining() > 0) {
-                objects.put(UTF_8.decode(next(in)).toString(), next(in));
+                objects.put(new String(next(in), UTF_8), next(in));
             }
         } catch (MalformedException e) {
             throw new CorruptException(name, String.valueOf(e.getMessage()), e);
@@ -74,8 +62,9 @@ public final class IndexBundle {
         return new IndexBundle(objects);
     }
 
-    private static ByteBuffer next(ByteSource in) {
+    private static byte[] next(ByteSource in) {
         int length = in.readCount(in.remaining());
-        return ByteBuffer.wrap(in.bytes, in.skip(length), length).slice();
+        int start = in.skip(length);
+        return Arrays.copyOfRange(in.bytes, start, start + length);
     }
 }

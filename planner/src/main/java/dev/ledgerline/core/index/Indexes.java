@@ -5,7 +5,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.cache.CachedObject;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.interval.FacetStreams;
-import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
@@ -14,11 +13,10 @@ import dev.ledgerline.core.store.Store;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,42 +187,36 @@ public final class Indexes {
         }
     }
 
-    /**
-     * Hands over a bundle of those indexes of a run that are open here, and that each process would otherwise build for
-     * itself. Does nothing if there are none, or if they would not fit in memory.
-     */
-    public void withBundleOf(Run run, List<FacetStreams> columns, Consumer<ByteBuffer> taker) {
-        List<String> names = columns.stream()
-                .flatMap(column -> Stream.ofNullable(areStored(run.ref()) ? null : find(run, column)))
-                .flatMap(index -> index.objectNames().stream())
-                .toList();
-        long bytes = IndexBundle.mostBytesOf(names, local);
-        // The object that is being added may be most of it.
-        if (!names.isEmpty() && 2 * bytes <= resources.indexBundles().totalBytes()) {
-            try (Allowance.Share share = resources.indexBundles().take(2 * bytes)) {
-                ByteBuffer bundle = IndexBundle.write(names, local, Math.toIntExact(bytes));
-                share.keep(bytes);
-                taker.accept(bundle);
+    /** Those indexes of a run that are open here, and that each process would otherwise build for itself. */
+    public IndexBundle bundleOf(Run run, List<FacetStreams> columns) {
+        Map<String, byte[]> objects = new LinkedHashMap<>();
+        for (FacetStreams column : areStored(run.ref()) ? List.<FacetStreams>of() : columns) {
+            ColumnIndex index = find(run, column);
+            for (String name : index == null ? List.<String>of() : index.objectNames()) {
+                byte[] content = local.read(name);
+                if (content == null) {
+                    return IndexBundle.EMPTY;
+                }
+                objects.put(name, content);
             }
         }
+        return new IndexBundle(objects);
     }
 
     /** Takes a small run's index from a bundle, if it is there. The head comes last, as it does from a builder. */
     void adopt(Run run, FacetStreams column, IndexBundle bundle) {
         String headName = ColumnIndex.headName(run.ref().id(), column);
-        ByteBuffer stored = bundle.objects.get(headName);
-        if (stored == null) {
+        byte[] head = bundle.objects.get(headName);
+        if (head == null) {
             return;
         }
-        byte[] head = new byte[stored.remaining()];
-        stored.get(0, head);
         ColumnIndex index = new ColumnIndex(run.ref(), column, local, head);
         for (String name : index.head.pieces.names()) {
-            ByteBuffer piece = bundle.objects.get(name);
+            byte[] piece = bundle.objects.get(name);
             if (piece == null) {
                 throw CorruptException.missing(name);
             }
-            local.create(name, piece);
+            local.create(name, ByteBuffer.wrap(piece));
         }
         local.create(headName, ByteBuffer.wrap(head));
         remember(run, column, index);

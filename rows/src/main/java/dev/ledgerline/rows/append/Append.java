@@ -19,15 +19,10 @@ import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.source.Absences;
 import dev.ledgerline.rows.source.Source;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,13 +45,18 @@ public final class Append {
         }
         TableInfo existing = describeIfPresent();
         if (existing != null && hasEpoch(existing)) {
-            return repeated(existing, files);
+            return AppendReport.repeatedAt(existing.version());
         }
         try (Engine engine = Engine.open()) {
             TableDefinition definition = existing != null ? existing.definition() : define(engine, files);
             requireAgreement(definition);
+            FileWriter writer = new FileWriter(engine, definition, FileWriter.DEFAULT_FILE_BYTES);
             List<LocalFile> written = new ArrayList<>();
-            Absences absences = write(engine, definition, existing, files, written);
+            List<Path> foreign = existing == null ? files : copyOwn(engine, existing, files, writer, written);
+            Source source = Source.read(engine, definition, foreign, options.text());
+            if (!foreign.isEmpty()) {
+                written.addAll(source.run(writer::write));
+            }
             if (existing == null && !create(definition)) {
                 return copy(files);
             }
@@ -69,13 +69,13 @@ public final class Append {
             CommitOptions commit = options.commit().withStoredAfter(table.position());
             NewFiles stored = new NewFiles(new TableFolder(info.location()), info.id(), written);
             List<DataFile> entries = stored.entries();
-            CommitResult result = commitOrDiscard(info, stored, Set.of(), commit);
+            CommitResult result = commitOrDiscard(info, stored, commit);
             long version = result.version();
             if (result.skipped()) {
                 if (!result.followsLostReply()) {
                     stored.discard();
                 }
-                return repeated(table.withId(info.id()).describe(), files);
+                return AppendReport.repeatedAt(version);
             }
             stored.keep();
             return new AppendReport(
@@ -83,98 +83,9 @@ public final class Append {
                     LocalFile.rowsOf(entries),
                     entries.size(),
                     existing == null ? definition : null,
-                    absences.byColumn(),
+                    source.absences().byColumn(),
                     false);
         }
-    }
-
-    /** Writes the rows of some live files anew, and removes those files in the same commit. */
-    public AppendReport replace(List<Path> files) {
-        if (options.commit().app() != null) {
-            throw LedgerlineException.badRequest("A replacement takes no epoch. A repeat is refused without one.");
-        }
-        TableInfo info = table.describe();
-        requireAgreement(info.definition());
-        OwnFiles own = new OwnFiles(table, info);
-        Map<String, Path> byPath = new LinkedHashMap<>();
-        for (Path file : files) {
-            DataFile entry = own.entryOf(file)
-                    .orElseThrow(() -> LedgerlineException.badRequest(
-                            file + " is no live file of the table, so it cannot be replaced. Nothing was written."));
-            byPath.put(entry.path(), file);
-        }
-        try (Engine engine = Engine.open()) {
-            List<LocalFile> written = new ArrayList<>();
-            Absences absences = write(engine, info.definition(), info, List.copyOf(byPath.values()), written);
-            // The removed files count as read, so a change of their rows meanwhile is a conflict.
-            CommitOptions commit = options.commit()
-                    .withStoredAfter(table.position())
-                    .withReadVersion(info.version())
-                    .withWhere("FALSE");
-            NewFiles stored = new NewFiles(new TableFolder(info.location()), info.id(), written);
-            List<DataFile> entries = stored.entries();
-            long version =
-                    commitOrDiscard(info, stored, byPath.keySet(), commit).version();
-            stored.keep();
-            return new AppendReport(
-                    version, LocalFile.rowsOf(entries), entries.size(), null, absences.byColumn(), false);
-        }
-    }
-
-    /** Adds local data files with the rows to {@code written}. */
-    private Absences write(
-            Engine engine,
-            TableDefinition definition,
-            @Nullable TableInfo existing,
-            List<Path> files,
-            List<LocalFile> written) {
-        FileWriter writer = new FileWriter(engine, definition, FileWriter.DEFAULT_FILE_BYTES);
-        List<Path> foreign = existing == null ? files : copyOwn(engine, existing, files, writer, written);
-        Source source = Source.read(engine, definition, foreign, options.text());
-        if (!foreign.isEmpty()) {
-            written.addAll(source.run(writer::write));
-        }
-        return source.absences();
-    }
-
-    private AppendReport repeated(TableInfo info, List<Path> files) {
-        return skipped(info, files.stream().allMatch(Files::exists), engine -> {
-            List<LocalFile> written = new ArrayList<>();
-            Absences unused = write(engine, info.definition(), info, files, written);
-            return written;
-        });
-    }
-
-    private AppendReport registered(TableInfo info, List<String> locations) {
-        TableFolder folder = new TableFolder(info.location());
-        boolean isAtHand = locations.stream()
-                .allMatch(each -> each.startsWith(info.location() + "/")
-                        ? folder.store().size(each.substring(info.location().length() + 1)) >= 0
-                        : Files.exists(Path.of(each)));
-        return skipped(
-                info,
-                isAtHand,
-                engine -> folder.fetch(
-                        registration(engine, info, new Absences(info.definition()))
-                                .entriesOf(locations),
-                        engine.scratch()));
-    }
-
-    /** @param isAtHand false if the writer has deleted its files, as it may once they are in the table */
-    private AppendReport skipped(TableInfo info, boolean isAtHand, Function<Engine, List<LocalFile>> batch) {
-        CommitOptions commit = options.commit();
-        // With a fingerprint, the coordinator has compared the batches.
-        if (isAtHand && commit.app() != null && commit.epoch() != null && commit.fingerprint() == null) {
-            try (Engine engine = Engine.open()) {
-                new UsedEpoch(table.withId(info.id()), info, commit.app(), commit.epoch())
-                        .requireRepeat(engine, () -> batch.apply(engine));
-            }
-        }
-        return AppendReport.repeatedAt(info.version());
-    }
-
-    private Registration registration(Engine engine, TableInfo info, Absences absences) {
-        return new Registration(engine, info, absences, !options.text().storedTypes());
     }
 
     /** Adds copies of those that are the table's own files to {@code written}, and returns the others. */
@@ -198,16 +109,17 @@ public final class Append {
     public AppendReport register(List<String> locations) {
         TableInfo info = table.describe();
         if (hasEpoch(info)) {
-            return registered(info, locations);
+            return AppendReport.repeatedAt(info.version());
         }
         requireAgreement(info.definition());
         try (Engine engine = Engine.open()) {
             Absences absences = new Absences(info.definition());
-            List<DataFile> entries = registration(engine, info, absences).entriesOf(locations);
+            List<DataFile> entries =
+                    new Registration(engine, info, absences, !options.text().storedTypes()).entriesOf(locations);
             requireNoFolderLost(info.definition(), absences);
             CommitResult result = commitOnce(info, entries);
             return result.skipped()
-                    ? registered(table.withId(info.id()).describe(), locations)
+                    ? AppendReport.repeatedAt(result.version())
                     : new AppendReport(
                             result.version(),
                             LocalFile.rowsOf(entries),
@@ -256,7 +168,7 @@ public final class Append {
     /** Returns false if another writer created the table first. */
     private boolean create(TableDefinition definition) {
         try {
-            client.create(table.name(), definition.requiringFiles(true));
+            client.create(table.name(), definition);
             return true;
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.CONFLICT && describeIfPresent() != null) {
@@ -288,9 +200,9 @@ public final class Append {
                 .toList();
     }
 
-    private CommitResult commitOrDiscard(TableInfo info, NewFiles stored, Set<String> removed, CommitOptions commit) {
+    private CommitResult commitOrDiscard(TableInfo info, NewFiles stored, CommitOptions commit) {
         try {
-            return commit(info, stored.entries(), removed, stored::guard, commit);
+            return commit(info, stored.entries(), stored::guard, commit);
         } catch (LedgerlineException e) {
             stored.discardIfRefused(e);
             throw e;
@@ -301,11 +213,7 @@ public final class Append {
     private CommitResult commitOnce(TableInfo info, List<DataFile> entries) {
         try {
             return commit(
-                    info,
-                    entries,
-                    Set.of(),
-                    UnaryOperator.identity(),
-                    options.commit().withRefuseRemoved(true));
+                    info, entries, UnaryOperator.identity(), options.commit().withRefuseRemoved(true));
         } catch (LedgerlineException e) {
             if (e.code() != ErrorCode.CONFLICT) {
                 throw e;
@@ -319,17 +227,13 @@ public final class Append {
     }
 
     private CommitResult commit(
-            TableInfo info,
-            List<DataFile> entries,
-            Set<String> removed,
-            UnaryOperator<Actions> guard,
-            CommitOptions commit) {
-        if (entries.isEmpty() && removed.isEmpty() && commit.epoch() == null) {
+            TableInfo info, List<DataFile> entries, UnaryOperator<Actions> guard, CommitOptions commit) {
+        if (entries.isEmpty() && commit.epoch() == null) {
             return CommitResult.at(info.version());
         }
         return table.withId(info.id())
                 .commitForResult(
-                        guard.apply(Actions.of(entries, removed)),
+                        guard.apply(Actions.of(entries, List.of())),
                         (commit.operation() == null ? commit.withOperation("append") : commit)
                                 .withSchemaVersion(info.version()));
     }

@@ -47,14 +47,12 @@ final class Registration {
     private final TableFolder folder;
     private final Absences absences;
     private final boolean heedsMeanings;
-    private final boolean defersChecksums;
 
     Registration(Engine engine, TableInfo info, Absences absences, boolean heedsMeanings) {
         this.heedsMeanings = heedsMeanings;
         this.absences = absences;
         this.engine = engine;
         location = info.location();
-        defersChecksums = info.defersChecksums();
         table = info.definition();
         folder = new TableFolder(location);
         prefix = (TableFolder.isRemote(location) ? location : real(location)) + "/";
@@ -69,7 +67,6 @@ final class Registration {
             List<Described> footers =
                     FooterStatistics.of(table).read(LocalFile.paths(batch), LocalFile.locations(batch));
             List<ParquetFile> opened = footers.stream().map(Described::file).toList();
-            opened.forEach(file -> file.layout().requireIndexStored(file.name()));
             for (ParquetGroup group : ParquetGroup.of(engine, opened, FileScan.REMEDY)) {
                 entries.addAll(describe(group, batch, footers));
             }
@@ -129,12 +126,8 @@ final class Registration {
                     FileStatistics statistics =
                             Objects.requireNonNullElseGet(measured.get(file), footers.get(file)::statistics);
                     return describe(batch.get(file).entry(), statistics, stored.get(i))
-                            .withCrc32c(
-                                    defersChecksums
-                                            ? null
-                                            : FileChecksum.of(
-                                                    batch.get(file).path(),
-                                                    batch.get(file).location()))
+                            .withCrc32c(FileChecksum.of(
+                                    batch.get(file).path(), batch.get(file).location()))
                             .withKeys(FileWriter.keysOf(batch.get(file).path(), table, engine));
                 })
                 .toList();
@@ -194,13 +187,6 @@ final class Registration {
                         "%1$s has no column '%2$s' and lies in no folder named %2$s=VALUE.".formatted(path, column));
             }
             String value = stored.containsKey(column) ? stored.get(column) : named.get(column);
-            if (!stored.containsKey(column)
-                    && (HiveFolders.mayMeanNull(value)
-                            || HiveFolders.in(path).stream()
-                                    .anyMatch(
-                                            folder -> !folder.isText() && column.equalsIgnoreCase(folder.column())))) {
-                throw refusal(path, "lies in a folder whose value for '" + column + "' is in doubt: " + value + ".");
-            }
             if (Objects.equals(value, "")) {
                 throw LedgerlineException.badRequest(
                         "%s has an empty value for '%s', which a partition would keep as null."

@@ -45,9 +45,6 @@ final class AppendCommand extends RowsCommand {
     @Option(names = "--register", description = "Commit Parquet files under the table's folder as they are.")
     private boolean register;
 
-    @Option(names = "--replace", description = "The files are the table's own. Remove them in the same commit.")
-    private boolean replace;
-
     @ArgGroup(exclusive = false)
     private @Nullable Batch batch;
 
@@ -66,8 +63,7 @@ final class AppendCommand extends RowsCommand {
                 names = "--epoch",
                 required = true,
                 paramLabel = "N",
-                description =
-                        "This batch's number. A repeat is skipped, and other rows under a used number are refused.")
+                description = "This batch's number. One at or below the writer's last changes nothing.")
         private long epoch;
     }
 
@@ -79,12 +75,6 @@ final class AppendCommand extends RowsCommand {
                 ColumnNames.of(partitionBy),
                 chosenTypes(),
                 batch == null ? commit : commit.withEpoch(batch.app, batch.epoch));
-        if (replace && register) {
-            throw LedgerlineException.badRequest("Give either --replace or --register.");
-        } else if (replace) {
-            return describe(
-                    table, rows.replace(table, files.stream().map(Path::of).toList(), options));
-        }
         return describe(
                 table,
                 register

@@ -86,8 +86,7 @@ public final class FileScan {
 
     public static String withFileNumbers(Engine engine, TableDefinition table, List<LocalFile> files) {
         List<String> columns = new ArrayList<>();
-        ChangedColumns changed = ChangedColumns.of(table);
-        table.schema().forEach(column -> columns.addAll(changed.shownNamesOf(column.physicalName())));
+        ChangedColumns.of(table).shownNames().values().forEach(columns::addAll);
         table.schema().forEach(column -> columns.add(column.physicalName()));
         return new FileScan(engine, table, files, ParquetGroup.reading(engine, LocalFile.open(files), REMEDY, columns))
                 .numberedRows();
@@ -161,10 +160,7 @@ public final class FileScan {
     }
 
     private String value(ParquetGroup group, Field column) {
-        // Whether a file was imported counts only if the table has a root.
-        group.files().stream()
-                .limit(changed.importedRoot() == null ? 1 : Long.MAX_VALUE)
-                .forEach(file -> changed.requireNoMisnaming(file.name(), group.schema(), column.physicalName()));
+        changed.requireNoMisnaming(group.files().get(0).name(), group.schema(), column.physicalName());
         return table.partitionBy().contains(column.name()) ? partitionValue(group, column) : storedValue(group, column);
     }
 

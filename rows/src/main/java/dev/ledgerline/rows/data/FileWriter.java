@@ -221,8 +221,7 @@ public final class FileWriter {
     }
 
     private List<Path> copy(String select, String options) {
-        // Trino would probe a Bloom filter wrongly once its column is widened.
-        String copy = "COPY (%s) TO %s (FORMAT parquet, COMPRESSION snappy, WRITE_BLOOM_FILTER false, RETURN_FILES, %s)"
+        String copy = "COPY (%s) TO %s (FORMAT parquet, COMPRESSION snappy, RETURN_FILES, %s)"
                 .formatted(select, Sql.text(engine.scratch().newPath().toString()), options);
         List<Path> paths = new ArrayList<>();
         engine.forEachRow(copy, row -> {

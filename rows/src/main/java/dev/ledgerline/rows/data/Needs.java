@@ -35,7 +35,7 @@ public final class Needs {
             if (has(column) && !table.partitionBy().contains(column.name())) {
                 storedNames.add(column.physicalName());
                 // A file that has the column under such a name is to be refused.
-                storedNames.addAll(changed.shownNamesOf(column.physicalName()));
+                storedNames.addAll(changed.shownNames().getOrDefault(column.physicalName(), List.of()));
             }
         }
     }

@@ -31,7 +31,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,41 +142,6 @@ public final class TableFolder {
         return local;
     }
 
-    /**
-     * As {@link #fetch}, for rows that go into the table's new files. The store copies every file, since it follows no link.
-     * Whoever can make one in the table's folder could otherwise read whatever this process may.
-     */
-    public List<LocalFile> copyToRewrite(List<DataFile> files, Scratch scratch) {
-        requireRoom(files.stream(), scratch);
-        List<LocalFile> copies = files.stream()
-                .map(file -> new LocalFile(file, scratch.newPath(), locationOf(file)))
-                .toList();
-        inParallel(copies, this::copyThroughStore);
-        copies.parallelStream().forEach(TableFolder::requireWhole);
-        return copies;
-    }
-
-    private void copyThroughStore(LocalFile copy) {
-        DataFile entry = copy.entry();
-        Function<String, Boolean> copyFrom = folder -> {
-            storeAt(folder).getFile(entry.path(), entry.size(), copy.path());
-            return true;
-        };
-        try {
-            var unused = isRemote(entry) ? inFolderOrSpare(entry, copyFrom) : copyFrom.apply(folderToRead(entry));
-        } catch (LedgerlineException e) {
-            // A link is the table's fault, and no want of rights that another worker might have.
-            throw e.code() == ErrorCode.FORBIDDEN && !isRemote(folderOf(entry))
-                    ? new LedgerlineException(ErrorCode.BAD_REQUEST, e.detail(), e)
-                    : e;
-        }
-    }
-
-    /** Frees the space of what {@link #copyToRewrite} has made. */
-    public static void deleteCopies(List<LocalFile> copies) {
-        copies.forEach(copy -> TemporaryFolders.delete(copy.path()));
-    }
-
     static void requireWhole(LocalFile file) {
         DataFile entry = file.entry();
         CheckedFile.requireWhole(file.path(), file.location(), entry.size(), entry.modificationTime(), entry.crc32c());
@@ -185,21 +149,18 @@ public final class TableFolder {
 
     /** For a caller that tests the files' checksums itself. */
     public List<LocalFile> fetchUnchecked(List<DataFile> files, Scratch scratch) {
-        requireRoom(files.stream().filter(this::isRemote), scratch);
+        long remoteBytes =
+                files.stream().filter(this::isRemote).mapToLong(DataFile::size).sum();
+        if (remoteBytes > scratch.usableBytes()) {
+            throw LedgerlineException.tooLarge(
+                    ("The files to read take %,d bytes, and the temporary folder has room for"
+                                    + " %,d. Narrow the condition, or read the table with Spark.")
+                            .formatted(remoteBytes, scratch.usableBytes()));
+        }
         List<LocalFile> local =
                 files.stream().map(file -> placeOf(file, scratch)).toList();
         inParallel(local.stream().filter(file -> isRemote(file.entry())).toList(), this::copy);
         return local;
-    }
-
-    private static void requireRoom(Stream<DataFile> files, Scratch scratch) {
-        long bytes = files.mapToLong(DataFile::size).sum();
-        if (bytes > scratch.usableBytes()) {
-            throw LedgerlineException.tooLarge(
-                    ("The files to read take %,d bytes, and the temporary folder has room for"
-                                    + " %,d. Narrow the condition, or read the table with Spark.")
-                            .formatted(bytes, scratch.usableBytes()));
-        }
     }
 
     /** Where a file lies, or where a remote one is to be {@linkplain #copy copied}. */
@@ -207,11 +168,8 @@ public final class TableFolder {
         if (isRemote(file)) {
             return new LocalFile(file, scratch.newPath(), file.location(location));
         }
-        return new LocalFile(file, Path.of(folderToRead(file), file.path()), file.location(location));
-    }
-
-    private String folderToRead(DataFile file) {
-        return SpareFolder.toRead(file.root(), location, file.path(), file.size(), this::storeAt);
+        String folder = SpareFolder.toRead(file.root(), location, file.path(), file.size(), this::storeAt);
+        return new LocalFile(file, Path.of(folder, file.path()), file.location(location));
     }
 
     String locationOf(DataFile file) {
@@ -245,7 +203,7 @@ public final class TableFolder {
         try {
             return reader.apply(folderOf(entry));
         } catch (LedgerlineException failure) {
-            String other = folderToRead(entry);
+            String other = SpareFolder.toRead(entry.root(), location, entry.path(), entry.size(), this::storeAt);
             if (other.equals(folderOf(entry))) {
                 throw failure;
             }
@@ -310,7 +268,7 @@ public final class TableFolder {
     }
 
     private Store storeAt(String folder) {
-        Store plain = SpareFolder.storeAt(folder, location, place -> place.equals(location) ? store : shared(place));
+        Store plain = folder.equals(location) ? store : shared(folder);
         return upkeep == null ? plain : Stores.scheduled(plain, upkeep);
     }
 

@@ -47,6 +47,7 @@ public final class Engine implements AutoCloseable {
     private final DuckDBConnection connection;
     private final Scratch scratch;
     private final List<String> lists = new ArrayList<>();
+    private List<Path> reach = List.of();
     private int threads = 1;
     private int names;
     private boolean streaming;
@@ -131,11 +132,20 @@ public final class Engine implements AutoCloseable {
 
     /** From now on, and for good, SQL reaches no file outside these folders and the scratch folder. */
     public void confineTo(List<Path> folders) {
-        List<Path> reach = Stream.concat(folders.stream().filter(Files::isDirectory), Stream.of(scratch.folder()))
+        reach = Stream.concat(folders.stream().filter(Files::isDirectory), Stream.of(scratch.folder()))
                 .map(Engine::realPathOf)
                 .toList();
         execute("SET allowed_directories = [%s]; SET enable_external_access = false"
                 .formatted(Sql.list(reach, folder -> Sql.text(folder.toString()))));
+    }
+
+    /** For a confined engine: the file itself, or a copy if a link leads to it from beyond those folders. */
+    public Path withinReach(Path file) {
+        try {
+            return reach.stream().anyMatch(realPathOf(file)::startsWith) ? file : Files.copy(file, scratch.newPath());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static Path realPathOf(Path path) {

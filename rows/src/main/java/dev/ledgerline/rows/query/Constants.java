@@ -10,7 +10,6 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Spells the constants of DuckDB's plans as literals of a scan condition. */
@@ -38,7 +37,6 @@ final class Constants {
                 new BigDecimal(whole(value), type.at("/type_info/scale").asInt()).toPlainString();
             case "FLOAT", "DOUBLE" -> floating(value);
             case "VARCHAR" -> Sql.text(value.asText());
-            case "BLOB" -> "X'" + hex(value.asText()) + "'";
             case "DATE" -> date(LocalDate.ofEpochDay(value.asLong()));
             case "TIMESTAMP", "TIMESTAMP WITH TIME ZONE" -> timestamp(value.asLong());
             default -> null;
@@ -61,22 +59,9 @@ final class Constants {
                                 literal,
                                 type.at("/type_info/width").asInt(),
                                 type.at("/type_info/scale").asInt());
-            case "BLOB" -> "from_hex(" + literal.substring(1) + ")";
             case "TIMESTAMP WITH TIME ZONE" -> literal.replace("TIMESTAMP", "TIMESTAMPTZ");
             default -> literal;
         };
-    }
-
-    /** DuckDB spells a byte as itself, or as a backslash, an x and two digits. */
-    private static String hex(String blob) {
-        StringBuilder digits = new StringBuilder();
-        for (int at = 0; at < blob.length(); ) {
-            boolean isEscape = blob.charAt(at) == '\\';
-            digits.append(
-                    isEscape ? blob.substring(at + 2, at + 4) : HexFormat.of().toHexDigits((byte) blob.charAt(at)));
-            at += isEscape ? 4 : 1;
-        }
-        return digits.toString();
     }
 
     private static BigInteger whole(JsonNode value) {

@@ -69,11 +69,9 @@ final class Equalities {
         if (node.isArray()) {
             node.forEach(element -> visit(element, scope));
         } else if (node.path("type").asText().equals("SELECT_NODE")) {
-            JsonNode from = node.path("from_table");
-            List<JsonNode> where = plainTermsOf(node.path("where_clause"), from);
-            // A sample is drawn from the joined rows before they are filtered.
-            visitJoin(from, node.hasNonNull("sample") ? List.of() : where, scope);
-            addTerms((ObjectNode) node, "where_clause", from, plainTablesOf(from), where, scope);
+            List<JsonNode> where = termsOf(node.path("where_clause"));
+            visitJoin(node.path("from_table"), where, scope);
+            addTerms((ObjectNode) node, "where_clause", plainTablesOf(node.path("from_table")), where, scope);
         }
     }
 
@@ -85,7 +83,7 @@ final class Equalities {
         String type = join.path("join_type").asText();
         visitJoin(join.path("left"), keepsLeftRows(join) ? later : List.of(), scope);
         visitJoin(join.path("right"), type.equals("INNER") ? later : List.of(), scope);
-        List<JsonNode> filters = new ArrayList<>(plainTermsOf(join.path("condition"), join));
+        List<JsonNode> filters = new ArrayList<>(termsOf(join.path("condition")));
         if (type.equals("INNER")) {
             filters.addAll(later);
         }
@@ -94,65 +92,21 @@ final class Equalities {
         addTerms(
                 (ObjectNode) join,
                 "condition",
-                join,
                 Stream.concat(right.stream(), left.stream()).toList(),
                 filters,
                 scope);
         for (JsonNode name : join.path("using_columns")) {
-            List<ObjectNode> ofLeft = holdersOf(name.asText(), join.path("left"));
-            List<ObjectNode> ofRight = holdersOf(name.asText(), join.path("right"));
             if (type.matches("INNER|SEMI|RIGHT")) {
-                addUsing(name.asText(), ofRight, ofLeft, filters, scope);
+                addUsing(name.asText(), right, left, filters, scope);
             }
             if (keepsLeftRows(join)) {
-                addUsing(name.asText(), ofLeft, ofRight, filters, scope);
+                addUsing(name.asText(), left, right, filters, scope);
             }
         }
-    }
-
-    /** The plain tables whose column a bare name may mean. One that a join has merged is that of its left side. */
-    private static List<ObjectNode> holdersOf(String name, JsonNode from) {
-        if (!merges(from, name)) {
-            return plainTablesOf(from);
-        } else if (!isOrdinaryJoin(from) || !keepsLeftRows(from)) {
-            return List.of();
-        } else if (mergesItself(from, name) || merges(from.path("left"), name)) {
-            return holdersOf(name, from.path("left"));
-        }
-        return from.path("join_type").asText().equals("INNER") ? holdersOf(name, from.path("right")) : List.of();
-    }
-
-    /** Whether a {@code USING} or a natural join may make one column of several with this name. */
-    private static boolean merges(JsonNode from, String name) {
-        return from.path("type").asText().equals("JOIN")
-                && (mergesItself(from, name) || merges(from.path("left"), name) || merges(from.path("right"), name));
-    }
-
-    private static boolean mergesItself(JsonNode join, String name) {
-        return join.path("ref_type").asText().equals("NATURAL")
-                || join.path("using_columns").valueStream().anyMatch(each -> each.asText()
-                        .equalsIgnoreCase(name));
-    }
-
-    /** A merged column has one table's type, so its bare name means something else in a query of another table alone. */
-    private static boolean namesMerged(JsonNode expression, JsonNode from) {
-        return Syntax.nodesOf(expression)
-                .anyMatch(node -> node.path("column_names").size() == 1 && merges(from, Syntax.columnOf(node)));
-    }
-
-    private static List<JsonNode> plainTermsOf(JsonNode condition, JsonNode from) {
-        return termsOf(condition).stream()
-                .filter(term -> !namesMerged(term, from))
-                .toList();
     }
 
     private void addTerms(
-            ObjectNode owner,
-            String clause,
-            JsonNode from,
-            List<ObjectNode> tables,
-            List<JsonNode> filters,
-            @Nullable Scope scope) {
+            ObjectNode owner, String clause, List<ObjectNode> tables, List<JsonNode> filters, @Nullable Scope scope) {
         BiFunction<JsonNode, Function<JsonNode, JsonNode>, Runnable> restrict = (column, condition) -> {
             JsonNode before = owner.path(clause);
             owner.set(clause, syntax.conjunction(List.of(before, condition.apply(column))));
@@ -175,9 +129,6 @@ final class Equalities {
                     && isColumn(term.path("right"))) {
                 for (List<String> sides : List.of(List.of("left", "right"), List.of("right", "left"))) {
                     JsonNode column = term.path(sides.get(0));
-                    if (namesMerged(term.path(sides.get(1)), from)) {
-                        continue;
-                    }
                     tables.forEach(table -> found.add(new Match(
                             table,
                             term.path(sides.get(1)),

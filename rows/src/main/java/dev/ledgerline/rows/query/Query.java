@@ -1,7 +1,6 @@
 package dev.ledgerline.rows.query;
 
 import dev.ledgerline.api.At;
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -20,9 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One {@code SELECT}, bound to fixed versions of its tables. Not thread-safe. */
@@ -31,12 +27,6 @@ public final class Query implements AutoCloseable {
     private final LedgerlineClient client;
     private final Engine engine;
     private final String sql;
-
-    /** Prepares the same query anew, without reading any side of a join early. */
-    private final Supplier<Query> plain;
-
-    private final boolean isRestated;
-    private boolean hasGivenRows;
     private final Map<String, Described> described = new LinkedHashMap<>();
     private final Map<String, TableUse> uses;
     private final Map<String, TableRows> tables = new LinkedHashMap<>();
@@ -84,8 +74,6 @@ public final class Query implements AutoCloseable {
         Pushdown pushdown = new Pushdown(engine, definitions);
         sql = readsEarly ? JoinKeys.stated(engine, new EarlyReads(pushdown, definitions), exact) : exact;
         uses = pushdown.uses(sql);
-        isRestated = !sql.equals(exact);
-        plain = () -> prepare(client, text, at, false);
     }
 
     /**
@@ -123,47 +111,29 @@ public final class Query implements AutoCloseable {
 
     /** Runs the query and streams its rows to {@code reader}. */
     public List<FilesRead> read(Engine.Use<ResultSet> reader) {
-        return run(query -> query.stream(UnaryOperator.identity(), reader));
+        planFiles(uses);
+        return stream(sql, reader);
     }
 
     /** Runs the query and prints its rows. */
     public List<FilesRead> print(OutputFormat format, Writer out) {
-        return run(query -> {
-            List<ResultText.Column> columns = query.engine.columnsOf(query.sql, ResultText.Column::new);
-            ResultText text = new ResultText(columns, format, out, query.engine.scratch());
-            return query.stream(text::spell, text::print);
-        });
+        planFiles(uses);
+        ResultText text = new ResultText(engine.columnsOf(sql, ResultText.Column::new), format, out, engine.scratch());
+        return stream(text.spell(sql), text::print);
     }
 
     /** Runs the query and writes its rows as one Parquet file. */
     public List<FilesRead> writeParquet(OutputStream out) throws IOException {
+        planFiles(uses);
         Path file = engine.scratch().newPath();
-        List<FilesRead> reads = run(query -> {
-            try {
-                ParquetResult.write(query.engine, query.sql, file);
-            } finally {
-                query.requireScansWhole();
-            }
-            return List.copyOf(query.filesRead().values());
-        });
+        try {
+            engine.execute(ParquetResult.copying(engine, sql, file));
+        } finally {
+            requireScansWhole();
+        }
         Files.copy(file, out);
         out.flush();
-        return reads;
-    }
-
-    /** The values that were stated beside a join can fail a sound query, as by an overflow. It then runs without them. */
-    private List<FilesRead> run(Function<Query, List<FilesRead>> how) {
-        planFiles(uses);
-        try {
-            return how.apply(this);
-        } catch (LedgerlineException e) {
-            if (!isRestated || hasGivenRows || (e.code() != ErrorCode.BAD_REQUEST && e.code() != ErrorCode.INTERNAL)) {
-                throw e;
-            }
-            try (Query again = plain.get()) {
-                return again.run(how);
-            }
-        }
+        return List.copyOf(filesRead().values());
     }
 
     @Override
@@ -173,19 +143,14 @@ public final class Query implements AutoCloseable {
         }
     }
 
-    private List<FilesRead> stream(UnaryOperator<String> spell, Engine.Use<ResultSet> reader) {
+    private List<FilesRead> stream(String select, Engine.Use<ResultSet> reader) {
         try {
-            boolean hasRun = engine.tryStream(spell.apply(sql), rows -> {
-                hasGivenRows = true;
-                reader.accept(rows);
-            });
-            if (!hasRun) {
+            if (!engine.tryStream(select, reader)) {
                 requireScansWhole();
-                // Again, to learn the cause. The failure has taken this transaction's tables with it.
-                try (Query again = plain.get()) {
-                    again.planFiles(again.uses);
-                    throw again.engine.failureOf(spell.apply(again.sql));
-                }
+                // Again, to learn the cause. The failure has taken the views with it.
+                engine.execute("ROLLBACK");
+                planFiles(uses);
+                throw engine.failureOf(select);
             }
         } finally {
             requireScansWhole();

@@ -5,12 +5,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.At;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Namespaces;
-import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.client.LedgerlineClient;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Introspection;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -22,7 +19,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param views by name
  */
 record TableReferences(String sql, Map<String, Reference> views) {
-    /** A table's name that is neither in a schema of DuckDB's nor like that of a file which DuckDB reads. */
-    private static final Pattern ONLY_A_TABLE =
-            Pattern.compile("(?i)(?!(information_schema|pg_catalog|main|memory|system|temp)\\.)"
-                    + "(?!.*\\.(csv|tsv|parquet|json|jsonl|ndjson|gz|zst)$)[a-z0-9][-\\w.]{0,127}");
-
     record Reference(String table, At at) {}
 
     /** @param at applies to the tables that have no {@code AT} clause */
@@ -132,15 +123,8 @@ record TableReferences(String sql, Map<String, Reference> views) {
     /** A name that is no table's can still be a {@code WITH} query, a local file or one of DuckDB's own tables. */
     private static void requireOtherMeaning(
             String name, JsonNode node, Set<String> localNames, LedgerlineClient client) {
-        if (localNames.contains(name)) {
-            return;
-        }
-        if (!name.contains(".") || node.hasNonNull("at_clause")) {
+        if (!localNames.contains(name) && (!name.contains(".") || node.hasNonNull("at_clause"))) {
             throw LedgerlineException.notFound("There is no table '" + name + "'." + someTables(client));
-        }
-        if (ONLY_A_TABLE.matcher(name).matches() && !Files.exists(Path.of(name))) {
-            // It tells a missing table from a forbidden one.
-            TableInfo unused = client.table(name).describe();
         }
     }
 

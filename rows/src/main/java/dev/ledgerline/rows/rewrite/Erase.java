@@ -58,7 +58,7 @@ public final class Erase {
         info = client.table(name).describe();
         table = client.table(name).withId(info.id()).withDeletionVectors();
         erasure = table.erasure(patience);
-        driver = new MergeDriver(client, table, info, options, null);
+        driver = new MergeDriver(client, table, info, options);
         author = options.author();
         this.patience = patience;
         CharPadding.requireRemoved(info.definition());
@@ -183,7 +183,10 @@ public final class Erase {
         List<LocalFile> fetched = List.of();
         try {
             fetched = folder.fetchUnchecked(List.of(DataFile.of(path, size)), engine.scratch());
-            LocalFile file = fetched.get(0);
+            LocalFile file = new LocalFile(
+                    fetched.get(0).entry(),
+                    engine.withinReach(fetched.get(0).path()),
+                    fetched.get(0).location());
             ParquetGroup group = new FileScan(engine, info.definition(), List.of(file))
                     .groups()
                     .get(0);

@@ -27,9 +27,6 @@ final class EventFold {
     private static final String EXISTS = "ledgerline$exists";
     private static final String IS_CHANGED = "ledgerline$changed";
 
-    /** The step that first deleted the stored row. */
-    private static final String ENDED = "ledgerline$ended";
-
     /** What an event would do without the earlier ones: delete (true), write (false) or nothing. */
     private static final String ALONE = "ledgerline$alone";
 
@@ -51,28 +48,15 @@ final class EventFold {
     }
 
     /**
-     * For each row of a scan that has events: its {@link FileScan#ROW_ID}, the {@link Events#KEY_NUMBER}, whether it
-     * is deleted, or null if it stays as it is, and {@link #IS_NEW}. It reads only the columns that the conditions need.
-     *
-     * <p>A key that the scan has twice is inserted again only once its last row has gone, and in that row's place.
+     * For each row of a scan that has events: its {@link FileScan#ROW_ID}, the {@link Events#KEY_NUMBER}, and whether it
+     * is deleted, or null if it stays as it is. It reads only the columns that the conditions need.
      */
     String verdicts(String scan) {
         List<Field> deciding = table.schema().stream()
                 .filter(column -> conditions.mentions(column.name()))
                 .toList();
-        String outlived = "row_number() OVER (PARTITION BY %s ORDER BY %s.%s DESC NULLS FIRST, %s) > 1"
-                .formatted(Events.KEY_NUMBER, ROW, ENDED, FileScan.ROW_ID);
-        return ("SELECT %1$s, %2$s, CASE WHEN %3$s.%4$s THEN NOT %3$s.%5$s OR (%3$s.%6$s AND %7$s) END AS verdict,"
-                        + " %3$s.%6$s AND %3$s.%5$s AS %6$s FROM (%8$s)")
-                .formatted(
-                        FileScan.ROW_ID,
-                        Events.KEY_NUMBER,
-                        ROW,
-                        IS_CHANGED,
-                        EXISTS,
-                        IS_NEW,
-                        outlived,
-                        ofStored(scan, deciding));
+        return "SELECT %1$s, %2$s, CASE WHEN %3$s.%4$s THEN NOT %3$s.%5$s END FROM (%6$s)"
+                .formatted(FileScan.ROW_ID, Events.KEY_NUMBER, ROW, IS_CHANGED, EXISTS, ofStored(scan, deciding));
     }
 
     /** For the same rows, {@link FileScan#ROW_ID} and what they become, as {@link #ROW}. */
@@ -107,17 +91,15 @@ final class EventFold {
 
     private String ofStored(String scan, List<Field> columns) {
         String alone = "CASE WHEN %s THEN %s END".formatted(Events.COVERS, conditions.ofMatch());
-        String stored = state(columns, EventFold::held, column -> "true", true, "false", "NULL", false);
+        String stored = state(columns, EventFold::held, column -> "true", true, "false", false);
         String pairs = "(%s) AS target JOIN %s AS source ON %s".formatted(scan, events, sameKey);
         return fold(pairs, FileScan.ROW_ID + ", " + Events.KEY_NUMBER, columns, alone, stored);
     }
 
     /** A query for each group of {@code source}'s rows in {@code from}, and the {@link #ROW} that they leave. */
     private String fold(String from, String group, List<Field> columns, String alone, String start) {
-        List<String> event = new ArrayList<>(List.of(
-                member(GivenFields.MASK, "source." + GivenFields.MASK),
-                member(ALONE, alone),
-                member(Events.STEP, "source." + Events.STEP)));
+        List<String> event =
+                new ArrayList<>(List.of(member(GivenFields.MASK, "source." + GivenFields.MASK), member(ALONE, alone)));
         work.columns().stream()
                 .filter(name -> conditions.mentions(name)
                         || columns.stream().anyMatch(column -> column.name().equals(name)))
@@ -136,11 +118,9 @@ final class EventFold {
                 column -> "target.%s OR %s".formatted(isPlacedBy(column), patch.gives(column)),
                 true,
                 "target." + IS_NEW,
-                "target." + ENDED,
                 true);
         // A deleted row keeps its values for the conditions alone.
-        String ended = "coalesce(target.%s, source.%s)".formatted(ENDED, Events.STEP);
-        String deleted = state(columns, EventFold::held, column -> "false", false, "true", ended, true);
+        String deleted = state(columns, EventFold::held, column -> "false", false, "true", true);
         String step = "CASE coalesce(%s, source.%s) WHEN false THEN %s WHEN true THEN %s ELSE target END"
                 .formatted(verdict, ALONE, written, deleted);
         // A window can spill, which a grouped list cannot. Only a group's first row gets the whole list.
@@ -178,7 +158,7 @@ final class EventFold {
     }
 
     private String absent(List<Field> columns) {
-        return state(columns, column -> "NULL", column -> "false", false, "true", "NULL", false);
+        return state(columns, column -> "NULL", column -> "false", false, "true", false);
     }
 
     private String state(
@@ -187,12 +167,10 @@ final class EventFold {
             Function<Field, String> isPlaced,
             boolean exists,
             String isNew,
-            String ended,
             boolean isChanged) {
         List<String> members = new ArrayList<>(List.of(
                 member(EXISTS, String.valueOf(exists)),
                 member(IS_NEW, isNew),
-                member(ENDED, "(" + ended + ")::BIGINT"),
                 member(IS_CHANGED, String.valueOf(isChanged))));
         for (Field column : columns) {
             members.add(member(column.name(), Sql.cast(value.apply(column), column.type())));

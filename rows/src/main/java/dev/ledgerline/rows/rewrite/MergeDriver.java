@@ -65,18 +65,9 @@ final class MergeDriver {
     /** That of the columns which the work names. */
     private final int revision;
 
-    /** The version that the writer has stated, if any. */
-    private final @Nullable Long readVersion;
-
     private final FutureTask<Store> opening;
 
-    MergeDriver(
-            LedgerlineClient client,
-            TableClient table,
-            TableInfo info,
-            RewriteOptions options,
-            @Nullable Long readVersion) {
-        this.readVersion = readVersion;
+    MergeDriver(LedgerlineClient client, TableClient table, TableInfo info, RewriteOptions options) {
         this.client = client;
         this.table = table;
         this.options = options;
@@ -130,7 +121,7 @@ final class MergeDriver {
             TableInfo read;
             MergeInfo opened;
             try {
-                read = withSameColumns(table.describe(readVersion == null ? At.newest() : At.version(readVersion)));
+                read = withSameColumns(table.describe());
                 opened = open(read, Cores.await(sendKeys), work, source::store);
             } catch (LedgerlineException e) {
                 source.discard();
@@ -142,15 +133,11 @@ final class MergeDriver {
 
     private TableInfo withSameColumns(TableInfo read) {
         if (read.definition().revision() != revision) {
-            throw columnsChanged(read);
+            throw LedgerlineException.conflict(
+                    "The table's columns have been changed since this command began. Nothing was changed. Run it again.",
+                    read.version());
         }
         return read;
-    }
-
-    static LedgerlineException columnsChanged(TableInfo now) {
-        return LedgerlineException.conflict(
-                "The table's columns have been changed since this command began. Nothing was changed. Run it again.",
-                now.version());
     }
 
     private <T> T repeat(Supplier<T> merge) {
@@ -176,8 +163,7 @@ final class MergeDriver {
     private MergeInfo open(TableInfo read, String where, Work work, Runnable share) {
         MergeRequest request = request(read, where, work, share);
         // Packing may have moved the files since, and yields only from the opening on.
-        boolean takesNewest = readVersion == null && read.definition().packsInTurns();
-        return table.openMerge(takesNewest ? request : request.withReadVersion(read.version()));
+        return table.openMerge(read.definition().packsInTurns() ? request : request.withReadVersion(read.version()));
     }
 
     private MergeRequest request(TableInfo read, String where, Work work, Runnable share) {

@@ -4,10 +4,8 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.parquet.ParquetFile;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Sql;
-import dev.ledgerline.rows.source.FileFormat;
 import dev.ledgerline.rows.source.GivenFields;
 import dev.ledgerline.rows.source.Source;
 import dev.ledgerline.rows.source.TextOptions;
@@ -60,25 +58,11 @@ record MergeSource(String rows, List<Field> columns, boolean isEmpty) {
                 TextOrder.require(engine, rows, keys, order.subList(0, order.indexOf(column)), column, file);
             }
         }
-        requireStoredOrder(shape, order, file);
         if (order.isEmpty()) {
             Events.requireNone(engine, rows, keys, file);
             return new MergeSource(rows, columns, false);
         }
         return new MergeSource(Events.order(engine, rows, keys, columns, order, file), columns, false);
-    }
-
-    private static void requireStoredOrder(TableDefinition shape, List<Field> order, Path file) {
-        if (order.isEmpty() || FileFormat.of(file) != FileFormat.PARQUET) {
-            return;
-        }
-        for (String name : ParquetFile.open(List.of(file)).get(0).layout().orderedCategories()) {
-            if (Source.find(shape, name).filter(order::contains).isPresent()) {
-                throw LedgerlineException.badRequest(("%s: '%s' is an ordered category, whose order the file does not"
-                                + " keep. Add a column with its codes, and go by that. Nothing was changed.")
-                        .formatted(file, name));
-            }
-        }
     }
 
     /** A feed's own {@code __v} would otherwise fill the table's {@code v}, which the user may also have meant. */

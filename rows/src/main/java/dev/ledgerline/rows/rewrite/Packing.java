@@ -252,9 +252,9 @@ final class Packing {
         private List<DataFile> committed = List.of();
 
         Draft(Engine engine, List<DataFile> files) {
-            List<LocalFile> local = folder.copyToRewrite(files, engine.scratch());
+            List<LocalFile> local = folder.fetch(files, engine.scratch());
             rows = new StagedRows(engine, read.definition(), local, settings.fileBytes);
-            TableFolder.deleteCopies(local);
+            folder.release(local);
         }
 
         /** Returns false if another writer was in the way. */

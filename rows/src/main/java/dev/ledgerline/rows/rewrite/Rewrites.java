@@ -18,7 +18,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares merges, overwrites, updates and deletes of one table: checks what the user gave, and derives the condition to
@@ -31,17 +30,16 @@ public final class Rewrites {
     private final MergeDriver driver;
 
     public Rewrites(LedgerlineClient client, String name, RewriteOptions options) {
-        this(client, name, client.table(name).describe(), options, null);
+        this(client, name, client.table(name).describe(), options);
     }
 
-    /** @param readVersion what a change with a source replaces, or null for the newest version */
-    Rewrites(LedgerlineClient client, String name, TableInfo info, RewriteOptions options, @Nullable Long readVersion) {
+    Rewrites(LedgerlineClient client, String name, TableInfo info, RewriteOptions options) {
         table = client.table(name).withId(info.id()).withDeletionVectors();
         this.info = info;
         definition = info.definition();
         // Such a change may plan no file, and so would never be refused by the coordinator.
         CharPadding.requireRemoved(definition);
-        driver = new MergeDriver(client, table, info, options, readVersion);
+        driver = new MergeDriver(client, table, info, options);
     }
 
     public RewriteReport delete(String where) {

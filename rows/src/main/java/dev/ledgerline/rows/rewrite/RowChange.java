@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * What a writer's statement says. The fields are the options of the command that {@code operation} names.
  *
  * @param source a Parquet file that the writer has staged in the table's folder, and deletes afterwards
- * @param schemaRevision that of the columns which the writer means. Null stands for the present ones
- * @param readVersion the version that an overwrite's rows came from
  */
 record RowChange(
         @Nullable String operation,
@@ -30,9 +28,7 @@ record RowChange(
         @Nullable List<String> newestBy,
         @Nullable List<Assignment> set,
         @Nullable String where,
-        @Nullable String author,
-        @Nullable Integer schemaRevision,
-        @Nullable Long readVersion) {
+        @Nullable String author) {
     /** Refuses a field that its operation would ignore. */
     static RowChange parse(String json) {
         byte[] bytes = json.getBytes(StandardCharsets.UTF_8);
@@ -40,7 +36,7 @@ record RowChange(
         Set<String> fields =
                 switch (required(change.operation, "operation")) {
                     case Work.UPSERT -> Set.of("source", "on", "deleteIf", "updateIf", "insertIf", "newestBy");
-                    case Work.OVERWRITE -> Set.of("source", "where", "readVersion");
+                    case Work.OVERWRITE -> Set.of("source", "where");
                     case Work.UPDATE -> Set.of("set", "where");
                     case Work.DELETE -> Set.of("where");
                     default ->
@@ -49,9 +45,7 @@ record RowChange(
                 };
         Json.mapper().valueToTree(change).properties().forEach(field -> {
             String name = field.getKey();
-            if (!field.getValue().isNull()
-                    && !fields.contains(name)
-                    && !name.matches("operation|author|schemaRevision")) {
+            if (!field.getValue().isNull() && !fields.contains(name) && !name.matches("operation|author")) {
                 throw LedgerlineException.badRequest("A " + change.operation + " takes no \"" + name + "\".");
             }
         });

@@ -3,7 +3,6 @@ package dev.ledgerline.rows.rewrite;
 import static dev.ledgerline.rows.rewrite.RowChange.required;
 import static java.util.function.Function.identity;
 
-import dev.ledgerline.api.At;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Statement;
@@ -27,7 +26,7 @@ public final class Statements implements StatementHandler {
 
     private static final Duration FIRST_PAUSE = Duration.ofMillis(25);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
-    static final TextOptions AS_STAGED = TextOptions.DEFAULTS.withFolderColumns(List.of());
+    private static final TextOptions AS_STAGED = TextOptions.DEFAULTS.withFolderColumns(List.of());
 
     record Outcome(String merge, long readVersion, boolean byRow, long inserted, long updated, long deleted) {}
 
@@ -36,16 +35,8 @@ public final class Statements implements StatementHandler {
         RowChange change = RowChange.parse(statement.change());
         TableClient table = client.table(statement.table()).withId(statement.tableId());
         TableInfo info = table.describe();
-        Long readVersion = change.readVersion();
-        if ((change.schemaRevision() != null
-                        && change.schemaRevision() != info.definition().revision())
-                || (readVersion != null
-                        && table.describe(At.version(readVersion)).definition().schemaId()
-                                != info.definition().schemaId())) {
-            throw MergeDriver.columnsChanged(info);
-        }
-        RewriteOptions options = new RewriteOptions(readVersion != null, 0, false, change.author());
-        Rewrites rewrites = new Rewrites(client, statement.table(), info, options, readVersion);
+        Rewrites rewrites =
+                new Rewrites(client, statement.table(), info, new RewriteOptions(false, 0, false, change.author()));
         PreparedMerge merge =
                 switch (required(change.operation(), "operation")) {
                     case Work.DELETE -> rewrites.delete(required(change.where(), "where"), identity());

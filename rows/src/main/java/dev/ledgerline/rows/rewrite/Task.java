@@ -21,7 +21,6 @@ import dev.ledgerline.rows.data.FileWriter;
 import dev.ledgerline.rows.data.LocalFile;
 import dev.ledgerline.rows.data.TableFolder;
 import dev.ledgerline.rows.duck.Engine;
-import dev.ledgerline.rows.source.Source;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -189,7 +188,7 @@ public final class Task {
     private Path sourceOf(Work.WithSource work, Own own) {
         Path source = own.source() != null
                 ? own.source()
-                : folder.copyToRewrite(List.of(DataFile.of(work.source(), 0)), engine.scratch())
+                : folder.fetch(List.of(DataFile.of(work.source(), 0)), engine.scratch())
                         .get(0)
                         .path();
         engine.expect(1, source.toFile().length());
@@ -198,10 +197,7 @@ public final class Task {
 
     private void insert(Path source) {
         String rows = "FROM read_parquet(" + engine.fileList(List.of(source)) + ", hive_partitioning = false)";
-        long count = engine.number("SELECT count(*) " + rows);
-        // By name, since the table may have gained a column after the rows were staged.
-        Source staged = Source.read(engine, table, List.of(source), Statements.AS_STAGED);
-        insertedRows = store(FileWriter.requireRows(staged.run(writer::write), count));
+        insertedRows = store(FileWriter.requireRows(writer.write(rows), engine.number("SELECT count(*) " + rows)));
     }
 
     private void upsert(Work.Upsert work, Path source, int number, int tasks) {
@@ -348,9 +344,11 @@ public final class Task {
         files.sort(FileScan.ARRIVAL);
         engine.expect(files.size(), files.stream().mapToLong(DataFile::size).sum());
         for (List<DataFile> some : TableFolder.batches(files)) {
-            List<LocalFile> batch = folder.copyToRewrite(some, engine.scratch());
-            action.accept(batch);
-            TableFolder.deleteCopies(batch);
+            List<LocalFile> batch = folder.fetch(some, engine.scratch());
+            action.accept(batch.stream()
+                    .map(file -> new LocalFile(file.entry(), engine.withinReach(file.path()), file.location()))
+                    .toList());
+            folder.release(batch);
         }
     }
 

@@ -8,6 +8,9 @@ import dev.ledgerline.rows.data.FileScan;
 import dev.ledgerline.rows.duck.Engine;
 import dev.ledgerline.rows.duck.Reshape;
 import dev.ledgerline.rows.duck.Sql;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.StringJoiner;
@@ -35,7 +38,7 @@ final class UpsertRule implements RowRule {
     private final @Nullable EventFold fold;
 
     private final String sameKey;
-    private final MatchedKeys matched = new MatchedKeys();
+    private final RoaringBitmap matched = new RoaringBitmap();
     private long keptRows;
     private @Nullable String foldedInserts;
 
@@ -89,18 +92,10 @@ final class UpsertRule implements RowRule {
         String pairs =
                 engine.keep("SELECT %s, source.%s, %s FROM (%s) AS target JOIN (FROM %s WHERE %s) AS source ON %s"
                         .formatted(FileScan.ROW_ID, ROW_NUMBER, isDeleted, scan, source, hasNoNull(keys), sameKey));
-        RoaringBitmap insertedAgain = new RoaringBitmap();
         if (fold != null) {
-            String verdicts = engine.keep(fold.verdicts(scan));
-            engine.execute("INSERT INTO %s SELECT * EXCLUDE (%s) FROM %s".formatted(pairs, EventFold.IS_NEW, verdicts));
-            engine.forEachRow(
-                    "SELECT %s FROM %s WHERE %s".formatted(Events.KEY_NUMBER, verdicts, EventFold.IS_NEW),
-                    row -> insertedAgain.add(row.getInt(1)));
-            engine.execute("DROP TABLE " + verdicts);
+            engine.execute("INSERT INTO " + pairs + " " + fold.verdicts(scan));
         }
-        RoaringBitmap found = new RoaringBitmap();
-        engine.forEachRow("SELECT " + ROW_NUMBER + " FROM " + pairs, row -> found.add(row.getInt(1)));
-        matched.add(new MatchedKeys(found, insertedAgain));
+        engine.forEachRow("SELECT " + ROW_NUMBER + " FROM " + pairs, row -> matched.add(row.getInt(1)));
         keptRows += engine.number("SELECT count(*) FROM %s WHERE %s IS NULL".formatted(pairs, IS_DELETED));
         engine.execute("DELETE FROM %s WHERE %s IS NULL".formatted(pairs, IS_DELETED));
         return pairs;
@@ -140,7 +135,7 @@ final class UpsertRule implements RowRule {
                                 markedSource(),
                                 IS_MATCHED,
                                 conditions.insert().sql()),
-                row -> matched.rows().add(row.getInt(1)));
+                row -> matched.add(row.getInt(1)));
         long left = engine.number("SELECT count(*) FROM (%s) WHERE NOT %s".formatted(markedSource(), IS_MATCHED));
         if (fold == null) {
             return left;
@@ -151,11 +146,20 @@ final class UpsertRule implements RowRule {
 
     /** The source rows that have matched so far, as a note for the task that inserts the others. */
     byte[] matchedRows() {
-        return matched.toNote();
+        matched.runOptimize();
+        ByteBuffer bytes = ByteBuffer.allocate(matched.serializedSizeInBytes());
+        matched.serialize(bytes);
+        return bytes.array();
     }
 
     void addMatchedRows(byte[] note) {
-        matched.add(MatchedKeys.fromNote(note));
+        RoaringBitmap rows = new RoaringBitmap();
+        try {
+            rows.deserialize(ByteBuffer.wrap(note));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        matched.or(rows);
     }
 
     /** After {@link #skipUnwanted}, a query for the rows to insert. */
@@ -171,7 +175,7 @@ final class UpsertRule implements RowRule {
 
     private String matchedNumbers() {
         return engine.fill(ROW_NUMBER + " INTEGER", rows -> {
-            for (int row : matched.rows()) {
+            for (int row : matched) {
                 rows.beginRow().append(row).endRow();
             }
         });

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /** What an input file is, by its first bytes and its name. */
-public enum FileFormat {
+enum FileFormat {
     PARQUET,
     JSON,
     CSV;
@@ -29,7 +29,7 @@ public enum FileFormat {
             "ORC\\P{Print}\\P{Print}|Obj\\x01|ARROW1\\x00",
             "is an ORC, Avro or Arrow file. Save it as Parquet.");
 
-    public static FileFormat of(Path file) {
+    static FileFormat of(Path file) {
         if (!Files.isRegularFile(file)) {
             throw refusal(file, Files.exists(file) ? "is not a regular file." : "does not exist.");
         }

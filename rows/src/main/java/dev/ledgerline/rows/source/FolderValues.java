@@ -4,7 +4,6 @@ import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
-import dev.ledgerline.parquet.HiveFolders;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,11 +71,7 @@ final class FolderValues {
                     folder, file, "the merge may be meant to set the column '" + column.name() + "', or to keep it.");
         }
         String text = folder.values().get(file);
-        if (folder.unreadable().contains(file)) {
-            throw refusal(folder, file, "the name or its escapes are not UTF-8. Spell a percent sign %25.");
-        } else if (nullText == null && HiveFolders.mayMeanNull(text)) {
-            throw refusal(folder, file, HiveFolders.doubtAbout(text));
-        } else if (text == null) {
+        if (text == null || text.equals(nullText)) {
             if (!column.nullable()) {
                 throw refusal(folder, file, "the value may not be null.");
             }

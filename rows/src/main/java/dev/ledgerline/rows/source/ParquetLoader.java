@@ -30,9 +30,7 @@ final class ParquetLoader {
     private ParquetLoader() {}
 
     static List<ParquetGroup> open(Engine engine, List<Path> files, TextOptions options) {
-        List<ParquetFile> opened = ParquetFile.open(files);
-        opened.forEach(file -> file.layout().requireIndexStored(file.name()));
-        return ParquetGroup.of(engine, opened, "Convert it first.").stream()
+        return ParquetGroup.of(engine, ParquetFile.open(files), "Convert it first.").stream()
                 .map(group -> group.asInput(!options.storedTypes()))
                 .toList();
     }

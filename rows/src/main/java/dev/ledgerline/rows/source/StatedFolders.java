@@ -11,8 +11,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +25,8 @@ final class StatedFolders {
     private final Map<String, Column> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final List<Column> columns = new ArrayList<>();
 
-    /**
-     * The folders of one name.
-     *
-     * @param values by the files that lie in such a folder
-     * @param unreadable those whose folder's name is not UTF-8
-     */
-    record Column(String name, Map<Path, @Nullable String> values, Set<Path> unreadable) {
+    /** @param values by the files that lie in such a folder */
+    record Column(String name, Map<Path, @Nullable String> values) {
         Path firstFile() {
             return values.keySet().iterator().next();
         }
@@ -51,11 +44,7 @@ final class StatedFolders {
             for (HiveFolders.Folder folder :
                     HiveFolders.in(file.toAbsolutePath().normalize().toString())) {
                 if (chosen == null || chosen.stream().anyMatch(folder.column()::equalsIgnoreCase)) {
-                    Column column = byName.computeIfAbsent(folder.column(), this::add);
-                    column.values.put(file, Objects.equals(folder.value(), options.nullText()) ? null : folder.value());
-                    if (!folder.isText()) {
-                        column.unreadable.add(file);
-                    }
+                    byName.computeIfAbsent(folder.column(), this::add).values.put(file, folder.value());
                 }
             }
         }
@@ -68,7 +57,7 @@ final class StatedFolders {
     }
 
     private Column add(String name) {
-        columns.add(new Column(name, new LinkedHashMap<>(), new HashSet<>()));
+        columns.add(new Column(name, new LinkedHashMap<>()));
         return columns.get(columns.size() - 1);
     }
 

@@ -24,7 +24,7 @@ class EngineTest {
     }
 
     @Test
-    void aConfinedEngineReachesOnlyItsFolders(@TempDir Path folder) throws IOException {
+    void aConfinedEngineReachesOnlyItsFoldersAndWhatItIsHanded(@TempDir Path folder) throws IOException {
         Path table = Files.createDirectory(folder.resolve("t"));
         Path own = Files.writeString(table.resolve("own.csv"), "n\n1\n");
         Path secret =
@@ -40,7 +40,10 @@ class EngineTest {
             for (Path file : List.of(secret, link, table.resolve("../t2/secret.csv"))) {
                 assertThatThrownBy(() -> engine.number("FROM '" + file + "'")).hasMessageContaining("Permission");
             }
+            assertThat(engine.withinReach(own)).isEqualTo(own);
             assertThat(engine.number("FROM '" + own + "'")).isEqualTo(1);
+            assertThat(engine.number("FROM read_csv('" + engine.withinReach(link) + "')"))
+                    .isEqualTo(2);
         }
     }
 }

@@ -20,7 +20,6 @@ import java.util.List;
  * @param uploads large bodies of actions
  * @param heavy slow work that a job waits for: merges, splits, restores and long conditions
  * @param upkeep checkpoints, verification and vacuum on request
- * @param monitoring metrics and activity, whose size grows with the number of tables
  * @param inFlight all requests in flight
  * @param headers the URLs and headers that are long, or have arrived only in part
  * @param bodies bytes that were received and not yet used
@@ -40,7 +39,6 @@ public record Admission(
         Lane uploads,
         Lane heavy,
         Lane upkeep,
-        Lane monitoring,
         InFlightLimit inFlight,
         BufferBudget headers,
         BufferBudget bodies,
@@ -97,7 +95,6 @@ public record Admission(
                 new Lane("uploads", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT).takingGuest(),
                 new Lane("heavy", scaled(heapBytes, 80, 2, 16), waiters, LONG_WAIT).takingGuest(),
                 new Lane("upkeep", 2, 16, LONG_WAIT).takingGuest(),
-                new Lane("monitoring", 2, waiters, SHORT_WAIT),
                 new InFlightLimit((int) Math.min(65_536, Math.max(1024, heapBytes / HEAP_BYTES_PER_REQUEST))),
                 new BufferBudget(Math.max(3 << 20, heapBytes / 40)),
                 new BufferBudget(Math.max(6 << 20, heapBytes / 16)),
@@ -112,20 +109,7 @@ public record Admission(
     }
 
     public List<Lane> lanes() {
-        return List.of(
-                reads,
-                tasks,
-                results,
-                commits,
-                peers,
-                followers,
-                loans,
-                fills,
-                streams,
-                uploads,
-                heavy,
-                upkeep,
-                monitoring);
+        return List.of(reads, tasks, results, commits, peers, followers, loans, fills, streams, uploads, heavy, upkeep);
     }
 
     public List<BufferBudget> buffers() {

@@ -14,7 +14,6 @@ public final class BufferBudget {
     private final long capacityBytes;
     private final Set<Account> accounts = new HashSet<>();
     private long usedBytes;
-    private long waitingBytes;
 
     BufferBudget(long capacityBytes) {
         this.capacityBytes = capacityBytes;
@@ -46,7 +45,6 @@ public final class BufferBudget {
     public final class Account implements AutoCloseable {
         private final Evictable holder;
         private long bytes;
-        private long waiting;
 
         private Account(Evictable holder) {
             this.holder = holder;
@@ -83,22 +81,6 @@ public final class BufferBudget {
             }
         }
 
-        /**
-         * For a request that waits for others, which need this budget too. All such get a quarter of it, and the large
-         * ones three quarters of that.
-         */
-        public boolean tryChargeWaiting(long more) {
-            synchronized (BufferBudget.this) {
-                long limit = more <= SMALL_ACCOUNT_BYTES ? capacityBytes / 4 : sharedBytes() / 4;
-                boolean fits = waitingBytes + more <= limit && tryChargeSpare(more);
-                if (fits) {
-                    waitingBytes += more;
-                    waiting += more;
-                }
-                return fits;
-            }
-        }
-
         /** Counts bytes that already exist and cannot be refused, such as the answer to a write. */
         public void charge(long more) {
             if (!tryCharge(more)) {
@@ -110,9 +92,7 @@ public final class BufferBudget {
         public void close() {
             synchronized (BufferBudget.this) {
                 usedBytes -= bytes;
-                waitingBytes -= waiting;
                 bytes = 0;
-                waiting = 0;
                 accounts.remove(this);
             }
         }

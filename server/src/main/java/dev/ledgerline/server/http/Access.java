@@ -4,7 +4,6 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sender;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,16 +25,6 @@ public record Access(Role role, @Nullable String name, List<String> tables) {
             }
         }
         return false;
-    }
-
-    /** What both this and {@code other} allow, under this one's name. It may cover no table. */
-    public Access within(Access other) {
-        List<String> common = Stream.concat(
-                        tables.stream().filter(other::covers),
-                        other.tables.stream().filter(this::covers))
-                .distinct()
-                .toList();
-        return new Access(role.includes(other.role) ? other.role : role, name, common);
     }
 
     public boolean isLimited() {

@@ -5,10 +5,8 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MemberList;
 import dev.ledgerline.api.Namespaces;
-import dev.ledgerline.api.Sender;
 import dev.ledgerline.api.ServerTiming;
 import dev.ledgerline.api.TimeHeaders;
-import dev.ledgerline.core.memory.NoRoomException;
 import dev.ledgerline.core.runtime.Phase;
 import dev.ledgerline.core.runtime.Trace;
 import dev.ledgerline.core.table.TableRenamedException;
@@ -272,12 +270,8 @@ public final class Exchange implements Caller {
         try {
             trace.work(step);
         } catch (Throwable failure) {
-            fail(steps.problemOf(failure), failure);
+            fail(Problem.of(failure), failure);
         }
-    }
-
-    boolean hasBegunReply() {
-        return response.isCommitted();
     }
 
     public void setHeader(String name, Object value) {
@@ -320,18 +314,6 @@ public final class Exchange implements Caller {
         own(account);
         begin(status, contentType, content.length);
         write(List.of(ByteBuffer.wrap(content)), true, this::end);
-    }
-
-    /**
-     * For a read whose reply was made outside any lane. Nothing would count that reply in a queue, so one that finds no room
-     * is dropped, and {@code again} runs with a place among the streams.
-     */
-    public void sendOrStartOver(String contentType, byte[] content, Runnable again) {
-        try {
-            send(200, contentType, content);
-        } catch (NoRoomException crowded) {
-            steps.runAsStream(admission().reads(), again);
-        }
     }
 
     /** A {@code length} of -1 is not known yet. */
@@ -399,14 +381,10 @@ public final class Exchange implements Caller {
         if (problem.code() == ErrorCode.UNAUTHORIZED) {
             response.getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Bearer");
         }
-        Problem told = cause instanceof TableRenamedException renamed && !mayLearnOf(renamed.newName())
+        Problem told = cause instanceof TableRenamedException renamed && !access.covers(renamed.newName())
                 ? Problem.of(problem.code(), renamed.detailWithoutNewName())
                 : problem;
         send(told.status(), errors.contentType(), errors.encode(told));
-    }
-
-    private boolean mayLearnOf(String otherTable) {
-        return access.covers(otherTable) && !"true".equals(header(Sender.RELAY_HEADER));
     }
 
     /** Follows the last byte of the reply. */

@@ -1,9 +1,7 @@
 package dev.ledgerline.server.http;
 
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.MemberList;
-import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.memory.NoRoomException;
 import dev.ledgerline.core.plan.IndexPending;
 import dev.ledgerline.core.runtime.Pending;
@@ -22,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds one request's steps their places. A step that cannot go on lets go of all that it holds, waits, and starts over:
  * for an index, or, if it only reads, for a place among the streams. Those places are few, and each may hold a reply of
- * any size. One that meets a log which its name has left starts over at once, since the table may have the name again. For one thread at a time.
+ * any size. For one thread at a time.
  */
 public final class Steps implements RequestContext {
     /** Less than clients wait for a reply. */
@@ -50,7 +48,6 @@ public final class Steps implements RequestContext {
     private @Nullable Duration timeout;
     private @Nullable Long firstQueuedNanos;
     private boolean keptWaiting;
-    private boolean hasMetEndedLog;
     private boolean isChargedForWaiting;
     private volatile Lane.@Nullable Place stream;
 
@@ -96,7 +93,7 @@ public final class Steps implements RequestContext {
         });
     }
 
-    void runAsStream(Lane lane, Runnable step) {
+    private void runAsStream(Lane lane, Runnable step) {
         Lane streams = exchange.admission().streams();
         enqueue(streams, place -> {
             stream = place;
@@ -159,13 +156,6 @@ public final class Steps implements RequestContext {
         }
     }
 
-    /** For a step that cannot start over. Only a new look at the name can tell that the table is gone. */
-    Problem problemOf(Throwable failure) {
-        return failure instanceof TableEndedException && !hasMetEndedLog
-                ? Problem.of(ErrorCode.BUSY, "The table's name has changed hands. This try wrote nothing. Try again.")
-                : Problem.of(failure);
-    }
-
     private void attempt(Lane lane, Runnable step, Runnable placed) {
         try {
             placed.run();
@@ -173,14 +163,6 @@ public final class Steps implements RequestContext {
             exchange.forgetLaterHeaders();
             leaveStreams();
             postpone(pending, () -> runIn(lane, step));
-        } catch (TableEndedException ended) {
-            if (hasMetEndedLog || exchange.hasBegunReply()) {
-                throw ended;
-            }
-            hasMetEndedLog = true;
-            exchange.forgetLaterHeaders();
-            leaveStreams();
-            runIn(lane, step);
         } catch (NoRoomException crowded) {
             if (!onlyReads || (stream != null && System.nanoTime() - startNanos > LONGEST_CROWDING.toNanos())) {
                 throw crowded;

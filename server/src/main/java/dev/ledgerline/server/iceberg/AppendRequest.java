@@ -83,12 +83,6 @@ record AppendRequest(String tableName, List<JsonNode> snapshots, Requirements re
                         snapshot.path("summary").path(NullLists.NONE).asBoolean());
     }
 
-    /** Flink and Kafka Connect cannot write a batch anew, so one refused file holds up all later ones. */
-    boolean isRepeatedWithItsFiles() {
-        Progress progress = toAppend().progress();
-        return progress != null && progress.batch() == null;
-    }
-
     boolean isFromKafkaConnect() {
         Progress progress = toAppend().progress();
         return progress != null && KafkaSinks.isSink(progress.app());

@@ -29,63 +29,23 @@ import dev.ledgerline.server.iceberg.Manifests.Added;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Commits the appends of Iceberg's writers. They know no rule of the table's, so each file's footer is checked first. */
 record Appends(Resources resources, WaitingThreads readers) {
     private static final int FILES_AT_ONCE = 64;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Appends.class);
-
-    /**
-     * Returns a version that holds the request's rows.
-     *
-     * @param planned the highest version that the writer's catalog has planned, if any
-     */
-    long commit(Table table, AppendRequest request, Sender sender, boolean isPyIceberg, OptionalLong planned) {
+    /** Returns a version that holds the request's rows. */
+    long commit(Table table, AppendRequest request, Sender sender, boolean isPyIceberg) {
         TableInfo info = table.describe(At.newest());
         request.requirements().requireSameTable(table.name(), info);
         CommitOptions options =
                 CommitOptions.NONE.withIdempotencyKey(request.key()).withSender(sender);
-        StockAppend append = request.toAppend();
-        if (planned.isPresent() && append.progress() == null) {
-            OptionalLong loaded = loadedVersion(table, info, request);
-            if (loaded.isPresent() && loaded.getAsLong() <= planned.getAsLong()) {
-                // It may be a merge that only inserts, which no request tells from a plain append.
-                options = options.withReadVersion(loaded.getAsLong());
-            }
-        }
-        return table.appendStock(() -> read(table, info, request, isPyIceberg), options, append)
+        return table.appendStock(() -> read(table, info, request, isPyIceberg), options, request.toAppend())
                 .version();
-    }
-
-    /** A Java writer refreshes before it commits, so only its files' folder tells what it had loaded. */
-    private static OptionalLong loadedVersion(Table table, TableInfo info, AppendRequest request) {
-        LongSummaryStatistics versions = new LongSummaryStatistics();
-        try {
-            new Manifests(folderOf(table, info), info.definition().partitionColumns())
-                    .forEachAdded(request.snapshots(), file -> TableMetadata.versionOfFolder(info, file.path())
-                            .ifPresent(versions));
-        } catch (LedgerlineException refusal) {
-            // The commit meets the same refusal, and knows what to answer if a copy has landed.
-            if (refusal.code().status() >= 500) {
-                throw refusal;
-            }
-        }
-        return versions.getCount() == 0 ? OptionalLong.empty() : OptionalLong.of(versions.getMin());
-    }
-
-    /** S3 without the disk cache, which is for metadata. Opening a directory would read the list of mounts. */
-    private static Store folderOf(Table table, TableInfo info) {
-        Store own = table.folder();
-        return own.isRemote() ? Stores.open(info.location()) : own;
     }
 
     private Change read(Table table, TableInfo info, AppendRequest request, boolean isPyIceberg) {
@@ -102,9 +62,11 @@ record Appends(Resources resources, WaitingThreads readers) {
         }
         request.requirements().requireSameNumbers(info, isPyIceberg);
         try (ChangeBuilder builder = table.newChange(ActionSchema.of(info.definition()))) {
-            Store folder = folderOf(table, info);
+            // S3 without the disk cache, which is for metadata. Opening a directory would read the list of mounts.
+            Store own = table.folder();
+            Store folder = own.isRemote() ? Stores.open(info.location()) : own;
             NullLists nullLists = isPyIceberg && !request.statesNoNullLists() ? new NullLists(info) : null;
-            Batches batches = new Batches(info, folder, builder, nullLists, request.isRepeatedWithItsFiles());
+            Batches batches = new Batches(info, folder, builder, nullLists);
             Consumer<Added> check = isPyIceberg ? new ZeroPartitions(info)::requireNoTwin : file -> {};
             new Manifests(folder, info.definition().partitionColumns())
                     .forEachAdded(request.snapshots(), check.andThen(batches::add));
@@ -126,26 +88,15 @@ record Appends(Resources resources, WaitingThreads readers) {
         private final Store folder;
         private final ChangeBuilder builder;
         private final @Nullable NullLists nullLists;
-        private final boolean defersChecksums;
-        private final boolean isRepeated;
-        private final boolean skipsUnfit;
         private final Conformance conformance;
         private final Map<Integer, Integer> idsByLeaf = new HashMap<>();
         private final Semaphore share = Pages.newShare(resources.memory(), Use.PLAN);
         private final List<Added> files = new ArrayList<>();
 
-        Batches(
-                TableInfo table,
-                Store folder,
-                ChangeBuilder builder,
-                @Nullable NullLists nullLists,
-                boolean isRepeated) {
-            this.isRepeated = isRepeated;
-            skipsUnfit = isRepeated && Boolean.parseBoolean(table.properties().get(TableProperties.ICEBERG_SKIP_UNFIT));
+        Batches(TableInfo table, Store folder, ChangeBuilder builder, @Nullable NullLists nullLists) {
             this.nullLists = nullLists;
             this.folder = folder;
             this.builder = builder;
-            defersChecksums = table.defersChecksums();
             conformance = new Conformance(table.definition());
             table.definition().nodes().stream()
                     .flatMap(FieldNode::all)
@@ -161,36 +112,14 @@ record Appends(Resources resources, WaitingThreads readers) {
 
         void flush() {
             byte[][] actions = new byte[files.size()][];
-            readers.forEach(files.size(), i -> actions[i] = actionIfFit(files.get(i)));
+            readers.forEach(files.size(), i -> actions[i] = actionOf(files.get(i)));
             // At once, since the builder sets up its parsers for each piece.
             JsonBuffer lines = new JsonBuffer(1 << 10);
             for (byte[] action : actions) {
-                if (action.length > 0) {
-                    lines.raw(action).raw('\n');
-                }
+                lines.raw(action).raw('\n');
             }
             builder.feed(lines.array(), 0, lines.size());
             files.clear();
-        }
-
-        /** Empty for a file that is left out. A missing one never is, since nothing could bring its rows in later. */
-        private byte[] actionIfFit(Added file) {
-            try {
-                return actionOf(file);
-            } catch (LedgerlineException refusal) {
-                if (!isRepeated || refusal.code() != ErrorCode.BAD_REQUEST || folder.size(file.path()) != file.size()) {
-                    throw refusal;
-                } else if (!skipsUnfit) {
-                    throw LedgerlineException.badRequest(refusal.detail()
-                            + " This stream will send the file again. To take its other files, set the table's property "
-                            + TableProperties.ICEBERG_SKIP_UNFIT + "=true and restart it.");
-                }
-                LOG.warn(
-                        "A stream's file is left out, as {} allows. Mend and append its rows before vacuum takes it: {}",
-                        TableProperties.ICEBERG_SKIP_UNFIT,
-                        refusal.detail());
-                return new byte[0];
-            }
         }
 
         private byte[] actionOf(Added file) {
@@ -202,18 +131,10 @@ record Appends(Resources resources, WaitingThreads readers) {
                             System.currentTimeMillis(),
                             file.partitionValues(),
                             new RawValue(admit(file)),
-                            defersChecksums ? null : FileChecksum.ifSmall(folder, file.path(), file.size()))));
+                            FileChecksum.ifSmall(folder, file.path(), file.size()))));
         }
 
         private String admit(Added file) {
-            file.partitionValues().forEach((column, text) -> {
-                if (text != null && text.isEmpty()) {
-                    throw LedgerlineException.badRequest(
-                            ("In %s/%s, the partition column '%s' holds a value that is empty or not UTF-8, and would not be"
-                                            + " read back as it is. Nothing was written.")
-                                    .formatted(folder.location(), file.path(), column));
-                }
-            });
             Pages pages = new Pages(resources.memory(), Use.PLAN, folder, file.path(), share);
             String statistics = conformance
                     .admit(pages, file.size(), file.partitionValues(), leaf -> file.withoutNaN()

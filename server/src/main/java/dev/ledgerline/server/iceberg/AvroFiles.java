@@ -22,6 +22,7 @@ import java.util.zip.InflaterInputStream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
+import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -35,7 +36,7 @@ final class AvroFiles {
     static byte[] write(Schema schema, List<GenericRecord> records) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (DataFileWriter<GenericRecord> out = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
-            out.setCodec(new AvroDeflate()).create(schema, bytes);
+            out.setCodec(CodecFactory.deflateCodec(1)).create(schema, bytes);
             for (GenericRecord record : records) {
                 out.append(record);
             }

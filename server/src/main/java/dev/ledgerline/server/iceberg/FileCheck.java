@@ -20,11 +20,13 @@ import dev.ledgerline.parquet.Hazards;
 import dev.ledgerline.parquet.Pages;
 import dev.ledgerline.parquet.StoredChunk;
 import dev.ledgerline.parquet.StoredFloats;
+import dev.ledgerline.parquet.StoredFooter;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.DoublePredicate;
@@ -185,12 +187,29 @@ final class FileCheck {
             String sought,
             BiPredicate<Pages, StoredChunk> test,
             String problem) {
-        List<String> path = HazardSearch.storedPathOf(table.definition(), leaf);
-        search().requireNone(files, List.of(sought, path), HazardSearch.anyChunk(List.of(path), test), problem);
+        List<String> path = storedPathOf(leaf);
+        HazardSearch.Test anyChunk = (file, size) -> {
+            boolean[] found = {false};
+            StoredFooter footer = StoredFooter.of(
+                    file.store(), file.name(), size, StoredFooter.SMALL_SCHEMA_BYTES, Set.of(path.get(0)), chunk -> {
+                        found[0] = found[0]
+                                || (chunk.metadata().getPath_in_schema().equals(path) && test.test(file, chunk));
+                    });
+            return Optional.ofNullable(footer).map(read -> found[0]);
+        };
+        search().requireNone(files, List.of(sought, path), anyChunk, problem);
     }
 
     private HazardSearch search() {
         return new HazardSearch(resources, readers, table, footers::folderOf);
+    }
+
+    private List<String> storedPathOf(Leaf leaf) {
+        return table.definition().nodes().stream()
+                .flatMap(FieldNode::all)
+                .filter(node -> node.all().anyMatch(below -> below.statisticsKey() == leaf.ordinal()))
+                .map(node -> node.field().physicalName())
+                .toList();
     }
 
     private int idOf(Leaf leaf) {
@@ -212,7 +231,7 @@ final class FileCheck {
         if (hazard.cause() == Hazard.Cause.FOREIGN_IDS) {
             return LedgerlineException.badRequest(
                     ("%s/%s %s, so Iceberg would give wrong values for it. Copy its rows with"
-                                    + " 'ledgerline append --replace', or read the table with Ledgerline's Spark connector.")
+                                    + " 'ledgerline append' and remove it, or read the table with Ledgerline's Spark connector.")
                             .formatted(folder.location(), path, hazard.problem()));
         }
         return LedgerlineException.badRequest("%s/%s %s, so Iceberg may give wrong rows for it. %s"
@@ -256,7 +275,7 @@ final class FileCheck {
             if (!PyIcebergPartitions.arrives(column.type(), partition, index, selected)) {
                 String remedy = PyIcebergPartitions.arrives(column.type(), partition, index, true)
                         ? "Add it to selected_fields, since the filter names it"
-                        : "Leave it out of the scan and its filter, or write the file's rows anew with 'ledgerline append --replace'";
+                        : "Leave it out of the scan and its filter, or write the file's rows anew with 'ledgerline append' and remove it";
                 throw LedgerlineException.badRequest(
                         "%s/%s does not hold the partition column '%s', and PyIceberg would fill in a wrong value. %s."
                                 .formatted(footers.folderOf(entry).location(), entry.path(), column.name(), remedy));
@@ -269,7 +288,7 @@ final class FileCheck {
         return LedgerlineException.badRequest(
                 ("%s/%s has no Parquet field ids, and a selected column that is a struct or is not where its id says."
                                 + " Iceberg's generic, Arrow and Flink readers would give wrong values for it. Select other columns, or copy its rows with"
-                                + " 'ledgerline append --replace'. If this client is Spark, set the catalog property header.%s=true.")
+                                + " 'ledgerline append' and remove it. If this client is Spark, set the catalog property header.%s=true.")
                         .formatted(footers.folderOf(entry).location(), entry.path(), Reader.HEADER));
     }
 }

@@ -2,9 +2,6 @@ package dev.ledgerline.server.iceberg;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
-import dev.ledgerline.api.schema.FieldNode;
-import dev.ledgerline.api.schema.Leaf;
-import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
 import dev.ledgerline.core.plan.Selection;
@@ -13,18 +10,13 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.store.Store;
 import dev.ledgerline.parquet.Pages;
-import dev.ledgerline.parquet.StoredChunk;
-import dev.ledgerline.parquet.StoredFooter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Opens planned files, even those that conform, for what harms only some scans. It remembers those that passed. */
@@ -36,28 +28,6 @@ record HazardSearch(
     interface Test {
         /** Empty if the file is absent or no Parquet, which a client finds out for itself. */
         Optional<Boolean> finds(Pages file, long size);
-    }
-
-    /** Looks at the chunks of the leaves that have these paths in files. */
-    static Test anyChunk(List<List<String>> paths, BiPredicate<Pages, StoredChunk> test) {
-        Set<String> columns = paths.stream().map(path -> path.get(0)).collect(Collectors.toSet());
-        return (file, size) -> {
-            boolean[] found = {false};
-            StoredFooter footer = StoredFooter.of(
-                    file.store(), file.name(), size, StoredFooter.SMALL_SCHEMA_BYTES, columns, chunk -> {
-                        found[0] = found[0]
-                                || (paths.contains(chunk.metadata().getPath_in_schema()) && test.test(file, chunk));
-                    });
-            return Optional.ofNullable(footer).map(read -> found[0]);
-        };
-    }
-
-    static List<String> storedPathOf(TableDefinition table, Leaf leaf) {
-        return table.nodes().stream()
-                .flatMap(FieldNode::all)
-                .filter(node -> node.all().anyMatch(below -> below.statisticsKey() == leaf.ordinal()))
-                .map(node -> node.field().physicalName())
-                .toList();
     }
 
     /** Names the rows of a run whose files have passed. */

@@ -76,7 +76,7 @@ public final class IcebergCatalog {
         add("icebergDropTable", "DELETE", TABLE + "?purgeRequested", IcebergCatalog::refuseWrite);
         add("icebergRenameTable", "POST", "/tables/rename", IcebergCatalog::refuseWrite);
         // This warehouse has no route that writes.
-        ManifestRoute manifests = new ManifestRoute(warehouse);
+        ManifestRoute manifests = new ManifestRoute(warehouse, lanes.tasks());
         addToManifests("ListNamespaces", "GET", NAMESPACES + "?parent&" + paging, namespaces::list);
         addToManifests("LoadNamespace", "GET", NAMESPACES + "/{namespace}", namespaces::load);
         addToManifests("ListTables", "GET", TABLES + "?" + paging, namespaces::listTables);
@@ -201,9 +201,8 @@ public final class IcebergCatalog {
 
     private void append(Exchange exchange, Table table, AppendRequest request) {
         boolean isPyIceberg = Reader.isPyIceberg(exchange);
-        long version = appends.commit(
-                table, request, exchange.access().sender(), isPyIceberg, PlannedVersion.of(exchange, table.id()));
-        OwnSnapshot own = new OwnSnapshot(request.head(), version);
+        OwnSnapshot own = new OwnSnapshot(
+                request.head(), appends.commit(table, request, exchange.access().sender(), isPyIceberg));
         own.remember(exchange, LoadedVersion.pathOf(exchange, tablesOf(exchange)));
         sendCommitted(exchange, table, table.describeWithMarks(At.newest()), own);
     }
@@ -237,7 +236,7 @@ public final class IcebergCatalog {
     }
 
     /** The path below which the request names its table. */
-    static String tablesOf(Exchange exchange) {
+    private static String tablesOf(Exchange exchange) {
         String namespace = URLEncoder.encode(exchange.path().text("namespace"), StandardCharsets.UTF_8);
         return ROOT + "/v1" + TABLES.replace("{namespace}", namespace);
     }

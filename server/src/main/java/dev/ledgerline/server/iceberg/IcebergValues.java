@@ -1,6 +1,7 @@
 package dev.ledgerline.server.iceberg;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.DataType.Primitive;
 import dev.ledgerline.api.schema.Field;
@@ -74,18 +75,25 @@ final class IcebergValues {
                 : LocalDateTime.parse(text).toInstant(ZoneOffset.UTC);
     }
 
-    /** A manifest's partition value, as an action spells it. Empty if it has no spelling. */
+    /** A manifest's partition value, as an action spells it. */
     static String partitionText(Field column, Object avro) {
         if (column.type() instanceof DataType.Decimal decimal) {
             return new BigDecimal(new BigInteger(((GenericFixed) avro).bytes()), decimal.scale()).toPlainString();
         }
-        return switch ((Primitive) column.type()) {
-            case DATE -> LocalDate.ofEpochDay((Integer) avro).toString();
-            case TIMESTAMP -> localTime((Long) avro) + "Z";
-            case TIMESTAMP_NTZ -> localTime((Long) avro).replace('T', ' ');
-            case BINARY -> textOrEmpty((ByteBuffer) avro);
-            default -> avro.toString();
-        };
+        String text =
+                switch ((Primitive) column.type()) {
+                    case DATE -> LocalDate.ofEpochDay((Integer) avro).toString();
+                    case TIMESTAMP -> localTime((Long) avro) + "Z";
+                    case TIMESTAMP_NTZ -> localTime((Long) avro).replace('T', ' ');
+                    case BINARY -> textOrEmpty((ByteBuffer) avro);
+                    default -> avro.toString();
+                };
+        if (text.isEmpty()) {
+            throw LedgerlineException.badRequest("The partition column '" + column.name()
+                    + "' holds a value that is empty or not UTF-8, and would not be read back as it is."
+                    + " Nothing was written.");
+        }
+        return text;
     }
 
     private static String textOrEmpty(ByteBuffer bytes) {

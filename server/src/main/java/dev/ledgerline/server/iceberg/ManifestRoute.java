@@ -1,6 +1,7 @@
 package dev.ledgerline.server.iceberg;
 
 import dev.ledgerline.api.LedgerlineException;
+import dev.ledgerline.server.admission.Lane;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.MediaTypes;
 import java.time.Duration;
@@ -9,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Answers a load with real manifests. The request waits for them without a place or a thread. */
-record ManifestRoute(ManifestWarehouse warehouse) {
+record ManifestRoute(ManifestWarehouse warehouse, Lane lane) {
     /** Some clients give up after 30 s, and would not learn why. */
     private static final Duration PATIENCE = Duration.ofSeconds(25);
 
@@ -21,7 +22,7 @@ record ManifestRoute(ManifestWarehouse warehouse) {
                     if (failure != null) {
                         throw explained(failure);
                     }
-                    exchange.sendOrStartOver(MediaTypes.JSON, reply, () -> load(exchange, name));
+                    exchange.runIn(lane, () -> exchange.send(200, MediaTypes.JSON, reply));
                 }));
     }
 

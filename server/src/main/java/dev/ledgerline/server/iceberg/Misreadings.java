@@ -11,7 +11,6 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.parquet.ColumnLookup;
 import dev.ledgerline.parquet.Hazard;
-import dev.ledgerline.server.iceberg.Client.Skill;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,16 +26,14 @@ import org.roaringbitmap.RoaringBitmap;
 public final class Misreadings {
     private final Client client;
     private final boolean hasStoredNames;
-    private final OlderColumns olderColumns;
     private final Map<RunId, CheckedRows> checked;
     private final Map<RunId, RoaringBitmap> harmed = new HashMap<>();
     private final Map<RunId, RoaringBitmap> withNullLists = new HashMap<>();
-    private final Map<RunId, RoaringBitmap> withBloomFilters = new HashMap<>();
 
     /**
      * Reads the footers that it must. A file that has neither one nor a committed count is a {@code bad_request}.
      *
-     * @param sound for the same columns and client. It is asked for only if some footer must be read
+     * @param sound for the same columns and client. It is asked for only if some file does not conform
      */
     public Misreadings(
             Resources resources,
@@ -46,31 +43,26 @@ public final class Misreadings {
             Client client,
             Supplier<SoundFiles> sound,
             List<Selection> listed) {
-        olderColumns = new OlderColumns(table.definition(), client);
-        boolean believesEntries = !olderColumns.mayBeAmong(listed);
-        List<Selection> files = withoutKnown(listed, believesEntries, sound);
+        List<Selection> files = withoutKnown(listed, sound);
         this.client = client;
         hasStoredNames = Fields.all(table.schema()).stream()
                 .anyMatch(field -> !field.physicalName().equals(field.name()));
         Footers footers = new Footers(resources, readers, table, imported, (folder, path) -> {
             throw Footers.uncounted(folder, path);
         });
-        checked = footers.check(files, believesEntries);
+        checked = footers.check(files, true);
         footers.readInt96(files, checked, this::matters, null);
         for (Selection some :
                 Footers.having(files, checked, gaps -> problemOf(gaps).isPresent())) {
             harmed.put(some.run().ref().id(), some.rows());
         }
-        HazardSearch search = new HazardSearch(resources, readers, table, footers::folderOf);
-        for (Selection some : Footers.having(files, checked, olderColumns::mayHaveBloomFilter)) {
-            withBloomFilters.put(some.run().ref().id(), olderColumns.withBloomFilters(some, search));
-        }
-        if (!client.reads(Skill.NULL_LISTS_OF_STRUCTS)) {
+        if (client == Client.PYICEBERG) {
+            HazardSearch search = new HazardSearch(resources, readers, table, footers::folderOf);
             files.forEach(some -> withNullLists.put(some.run().ref().id(), new NullLists(table).among(some, search)));
         }
         for (Selection some : files) {
             RunId run = some.run().ref().id();
-            forEachUnstated(some, believesEntries, (row, fingerprint) -> {
+            forEachUnstated(some, (row, fingerprint) -> {
                 if (problemOf(run, row) == null) {
                     sound.get().add(fingerprint);
                 }
@@ -78,12 +70,11 @@ public final class Misreadings {
         }
     }
 
-    private static List<Selection> withoutKnown(
-            List<Selection> listed, boolean believesEntries, Supplier<SoundFiles> sound) {
+    private static List<Selection> withoutKnown(List<Selection> listed, Supplier<SoundFiles> sound) {
         List<Selection> unknown = new ArrayList<>();
         for (Selection some : listed) {
             RoaringBitmap rows = some.rows().clone();
-            forEachUnstated(some, believesEntries, (row, fingerprint) -> {
+            forEachUnstated(some, (row, fingerprint) -> {
                 if (sound.get().contains(fingerprint)) {
                     rows.remove(row);
                 }
@@ -95,12 +86,11 @@ public final class Misreadings {
         return unknown;
     }
 
-    /** Gives the row and the fingerprint of each file that is not believed to conform, and that needs no footer for its count. */
-    private static void forEachUnstated(Selection files, boolean believesEntries, BiConsumer<Integer, Long> action) {
+    /** Gives the row and the fingerprint of each file that is not stated to conform, and that needs no footer for its count. */
+    private static void forEachUnstated(Selection files, BiConsumer<Integer, Long> action) {
         FileValues values = new FileValues(List.of());
         for (EntryCursor entry = files.run().entries(files.rows()); entry.advance(); ) {
-            boolean isBelieved = believesEntries && (entry.flags() & RowBatch.CONFORMS) != 0;
-            long fingerprint = isBelieved ? 0 : SoundFiles.fingerprintOf(entry);
+            long fingerprint = (entry.flags() & RowBatch.CONFORMS) == 0 ? SoundFiles.fingerprintOf(entry) : 0;
             if (fingerprint != 0 && values.recordCounts().isPresent(values.seek(files.run(), entry.row()))) {
                 action.accept(entry.row(), fingerprint);
             }
@@ -111,8 +101,6 @@ public final class Misreadings {
     public @Nullable String problemOf(RunId run, int row) {
         if (has(harmed, run, row)) {
             return rowsOf(run).gapsOf(row).flatMap(this::problemOf).orElse("was checked while it was listed");
-        } else if (has(withBloomFilters, run, row)) {
-            return OlderColumns.BLOOM_FILTER;
         }
         return has(withNullLists, run, row)
                 ? "may have a null list or map of structs, which PyIceberg would give as an empty one"
@@ -138,14 +126,13 @@ public final class Misreadings {
                 .filter(this::matters)
                 .map(Hazard::problem)
                 .findFirst()
-                .or(() -> Optional.ofNullable(lackOf(gaps)))
-                .or(() -> olderColumns.problemOf(gaps));
+                .or(() -> Optional.ofNullable(lackOf(gaps)));
     }
 
     private @Nullable String lackOf(ColumnLookup.Gaps gaps) {
-        if (!client.reads(Skill.ABSENT_PARTITION_COLUMNS) && !gaps.absent().isEmpty()) {
+        if (client == Client.PYICEBERG && !gaps.absent().isEmpty()) {
             return "lacks a partition column, which PyIceberg may take for null";
-        } else if (!client.reads(Skill.NO_IDS)
+        } else if (client == Client.ANY
                 && !gaps.hasIds()
                 && (hasStoredNames || !gaps.misplaced().isEmpty())) {
             return "has no field ids, so Spark and Trino need the header " + Reader.HEADER + " to read it";
@@ -155,10 +142,7 @@ public final class Misreadings {
 
     /** Any other client may share a fault of either, but for the one that lies in Arrow's dictionaries. */
     private boolean matters(Hazard hazard) {
-        if (hazard.cause() == Hazard.Cause.TWO_LEVEL_LIST) {
-            return !client.reads(Skill.TWO_LEVEL_LISTS);
-        }
-        return client.loadsByPyIceberg()
+        return client == Client.PYICEBERG
                 ? hazard.harms(Hazard.Engine.PYICEBERG)
                 : hazard.cause() != Hazard.Cause.NULL_DICTIONARY;
     }

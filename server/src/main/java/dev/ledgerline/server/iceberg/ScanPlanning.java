@@ -27,7 +27,6 @@ import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
-import dev.ledgerline.core.write.commit.StockAppend;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.ListingReply;
@@ -114,12 +113,6 @@ record ScanPlanning(Ledger ledger, Resources resources, WaitingThreads readers, 
                                 null,
                                 null));
             });
-            // PyIceberg's upsert needs manifests, and fails here.
-            if (StockAppend.isAllowedBy(newest) && reader != Reader.PYICEBERG) {
-                String path = LoadedVersion.pathOf(exchange, IcebergCatalog.tablesOf(exchange));
-                PlannedVersion.remember(
-                        exchange, path, newest.id(), pages.get(0).version());
-            }
             String planId = UUID.randomUUID().toString();
             if (pages.size() == 1) {
                 send(exchange, table, newest, pages.get(0), "\"status\":\"completed\",\"plan-id\":\"" + planId + "\",");

@@ -10,8 +10,6 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.Comments;
-import dev.ledgerline.api.schema.Field;
-import dev.ledgerline.api.schema.Fields;
 import dev.ledgerline.api.schema.TableDefinition;
 import dev.ledgerline.core.catalog.Placement;
 import dev.ledgerline.core.log.DefinitionSize;
@@ -28,11 +26,7 @@ import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +41,6 @@ final class TableMetadata {
 
     /** A field's nodes in the schema and in the name mapping. */
     private static final int BYTES_PER_FIELD = 1024;
-
-    private static final Pattern KEPT_NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{Nd}_]*");
-    private static final Pattern LOAD_FOLDER = Pattern.compile("([^/]+)/([0-9a-f]{10})-[0-9a-f]{16}/");
 
     private final Table table;
     private final TableInfo info;
@@ -201,37 +192,12 @@ final class TableMetadata {
                     .put("write.metadata.path", info.location() + "/" + folders.manifests())
                     .put("write.parquet.compression-codec", "zstd")
                     .put("commit.manifest-merge.enabled", "false");
-            // A stream must stop before it stores a file that no commit takes. Its earlier ones can still land.
-            unwritableName()
-                    .filter(name -> !forPyIceberg)
-                    .ifPresent(name -> properties.put(
-                            "write.format.default",
-                            "none, since Iceberg's writers cannot store the column '" + name
-                                    + "' under the name that the table's files have for it"));
         } else {
             // A client would otherwise write its data files before it met any refusal. Each fails on this value first.
             properties.put(
                     forPyIceberg ? "commit.manifest-merge.enabled" : "write.format.default",
                     "none, since Ledgerline's Iceberg catalog is read-only for a table without iceberg.appends=true");
         }
-    }
-
-    /** Of a field that was renamed or has taken a used name, or whose name Iceberg respells. */
-    private Optional<String> unwritableName() {
-        return Fields.all(info.schema()).stream()
-                .filter(field -> !field.name().equals(field.physicalName())
-                        || !KEPT_NAME.matcher(field.name()).matches())
-                .map(Field::name)
-                .findFirst();
-    }
-
-    /** The version of the load that gave a Java writer this file's folder. */
-    static OptionalLong versionOfFolder(TableInfo info, String path) {
-        Matcher folder = LOAD_FOLDER.matcher(path);
-        return folder.lookingAt()
-                        && folder.group(1).equals(StockFolders.of(info.id()).data())
-                ? OptionalLong.of(HexFormat.fromHexDigitsToLong(folder.group(2)))
-                : OptionalLong.empty();
     }
 
     /**

@@ -3,7 +3,6 @@ package dev.ledgerline.server.monitor;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.core.cluster.members.Member;
 import dev.ledgerline.core.cluster.members.Members;
-import dev.ledgerline.server.http.Access;
 import dev.ledgerline.server.http.Exchange;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
@@ -30,10 +29,6 @@ final class ClusterActivity {
     private final Function<String, Request> requests;
     private final Supplier<RecentActivity> own;
     private CompletableFuture<RecentActivity> latest = CompletableFuture.completedFuture(RecentActivity.NONE);
-
-    /** Requests read this in their turn, so that those which wait hold no earlier one. */
-    private volatile RecentActivity gathered = RecentActivity.NONE;
-
     private boolean isDue = true;
 
     /** @param requests makes one to another coordinator's URL */
@@ -47,11 +42,7 @@ final class ClusterActivity {
         return List.of(
                 Route.of("activity", "GET /status/activity", Role.READ, this::send)
                         .forAnyTable(),
-                Route.of(
-                        "peerActivity",
-                        "GET " + OWN,
-                        Role.ADMIN,
-                        exchange -> exchange.answerIn(exchange.admission().monitoring(), own)));
+                Route.of("peerActivity", "GET " + OWN, Role.ADMIN, exchange -> exchange.sendJson(200, own.get())));
     }
 
     /** To be called once a second. */
@@ -61,18 +52,15 @@ final class ClusterActivity {
 
     private void send(Exchange exchange) {
         var unused = current()
-                .thenRun(() -> exchange.attempt(
-                        () -> exchange.answerIn(exchange.admission().monitoring(), () -> shownTo(exchange.access()))));
-    }
-
-    private Object shownTo(Access access) {
-        RecentActivity all = gathered;
-        if (!access.isLimited()) {
-            return all;
-        }
-        Map<String, TableRates.Rates> tables = new HashMap<>(all.tables());
-        tables.keySet().removeIf(table -> !access.covers(table));
-        return Map.of("tables", tables);
+                .thenAccept(all -> exchange.attempt(() -> {
+                    if (exchange.access().isLimited()) {
+                        Map<String, TableRates.Rates> tables = new HashMap<>(all.tables());
+                        tables.keySet().removeIf(table -> !exchange.access().covers(table));
+                        exchange.sendJson(200, Map.of("tables", tables));
+                    } else {
+                        exchange.sendJson(200, all);
+                    }
+                }));
     }
 
     private synchronized CompletableFuture<RecentActivity> current() {
@@ -84,7 +72,6 @@ final class ClusterActivity {
                     latest = latest.thenCombine(ask(member), RecentActivity::plus);
                 }
             }
-            latest = latest.thenApply(all -> gathered = all);
         }
         return latest;
     }

@@ -6,10 +6,10 @@ import dev.ledgerline.core.disk.LocalDisk;
 import dev.ledgerline.core.table.Ledger;
 import dev.ledgerline.core.upkeep.job.StatementBoard;
 import dev.ledgerline.server.http.Exchange;
-import dev.ledgerline.server.http.PushedReply;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -22,7 +22,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.eclipse.jetty.client.Request;
 
-/** Metrics and the status page's data. They wait for no other kind of request, so that overload can be seen. */
+/** Metrics and the status page's data. All are answered without a lane, so that overload can be seen. */
 public final class Monitor {
     public static final Duration SAMPLE_PERIOD = Duration.ofSeconds(1);
 
@@ -159,14 +159,12 @@ public final class Monitor {
     }
 
     private void sendMetrics(Exchange exchange) {
-        exchange.runIn(exchange.admission().monitoring(), () -> {
-            PushedReply reply = new PushedReply(exchange, PrometheusTextFormatWriter.CONTENT_TYPE);
-            try {
-                PrometheusTextFormatWriter.create().write(reply, requests.registry.scrape());
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            reply.finish();
-        });
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(text, requests.registry.scrape());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        exchange.send(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
     }
 }

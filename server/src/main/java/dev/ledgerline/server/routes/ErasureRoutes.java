@@ -47,10 +47,7 @@ record ErasureRoutes(Tables tables, Admission lanes) {
                             200,
                             work.apply(
                                     tables.open(exchange)
-                                            .erasure(
-                                                    tables.ledger().caches(),
-                                                    patience,
-                                                    exchange.access().sender()),
+                                            .erasure(tables.ledger().caches(), patience),
                                     step));
                 }));
     }

@@ -35,7 +35,7 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 Route.of("abandonMerge", "DELETE " + MERGE, Role.WRITE, this::abandon),
                 Route.of(
                         "commitMerge",
-                        "POST " + MERGE + "/commit?storedAfter&byRow&app&epoch&fingerprint",
+                        "POST " + MERGE + "/commit?storedAfter&byRow&app&epoch",
                         Role.WRITE,
                         this::commit),
                 Route.of("readTask", "GET " + TASK + "?stats&statsColumns", Role.READ, this::readTask),
@@ -82,14 +82,10 @@ record MergeRoutes(Tables tables, ChangeReceiver receiver, Admission lanes) {
                 .withStoredAfter(Tables.storedAfter(exchange))
                 .withByRow(exchange.query().flag("byRow"))
                 .withSender(ClientFeatures.sender(exchange));
-        String fingerprint = exchange.query().optionalText("fingerprint");
-        if (exchange.query().optionalText("app") != null
-                || exchange.query().optionalText("epoch") != null
-                || fingerprint != null) {
+        if (exchange.query().optionalText("app") != null || exchange.query().optionalText("epoch") != null) {
             String app = exchange.query().text("app");
             long epoch = exchange.query().number("epoch");
-            exchange.answerIn(lanes.heavy(), () -> merges(exchange)
-                    .commitEpoch(id(exchange), stated.withFingerprint(fingerprint), app, epoch));
+            exchange.answerIn(lanes.heavy(), () -> merges(exchange).commitEpoch(id(exchange), stated, app, epoch));
             return;
         }
         exchange.runIn(

@@ -33,7 +33,7 @@ record StatementRoutes(Tables tables, StatementBoard board, Admission lanes) {
     private void post(Exchange exchange) {
         exchange.runWithJson(lanes.commits(), ObjectNode.class, json -> {
             String change = new String(Json.toBytes(json), StandardCharsets.UTF_8);
-            if (!exchange.own(lanes.bodies().open(exchange)).tryChargeWaiting(2L * change.length())) {
+            if (!exchange.own(lanes.bodies().open(exchange)).tryChargeSpare(2L * change.length())) {
                 throw LedgerlineException.busy("The coordinator is overloaded: its memory for statements is full."
                         + " Nothing was written. Try again, or use another coordinator.");
             }

@@ -17,13 +17,9 @@ import dev.ledgerline.server.http.Route;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Lists, creates, describes, alters, renames and drops tables. */
 record TableRoutes(Tables tables, Admission lanes) {
-    private static final Logger LOG = LoggerFactory.getLogger(TableRoutes.class);
-
     record RenameRequest(@Nullable String to) {}
 
     List<Route> routes() {
@@ -80,7 +76,6 @@ record TableRoutes(Tables tables, Admission lanes) {
             }
             String key = CommitRoutes.keyOf(exchange);
             Tables.identified(exchange, tables.ledger().create(exchange.table(), definition, key));
-            logChange(exchange, "Created " + exchange.table());
             Tables.sendVersion(exchange, 201, 0);
         });
     }
@@ -134,7 +129,6 @@ record TableRoutes(Tables tables, Admission lanes) {
                         "This token is limited to some tables, and the new name is not among them.");
             }
             tables.openToEnd(exchange).renameTo(request.to(), CommitRoutes.keyOf(exchange));
-            logChange(exchange, "Renamed " + exchange.table() + " to " + request.to());
             exchange.sendNoContent();
         });
     }
@@ -144,18 +138,7 @@ record TableRoutes(Tables tables, Admission lanes) {
         exchange.runIn(lanes.heavy(), () -> {
             tables.ledger().rebuildRecordIfLost(exchange.table());
             tables.openToEnd(exchange).drop(CommitRoutes.keyOf(exchange), version);
-            logChange(exchange, "Dropped " + exchange.table());
             exchange.sendNoContent();
         });
-    }
-
-    /** No table's history tells who changed the catalog. */
-    private static void logChange(Exchange exchange, String change) {
-        String token = exchange.access().name();
-        LOG.info(
-                "{} for {}{}",
-                change,
-                exchange.client(),
-                token == null || token.isEmpty() ? "" : " (token " + token + ")");
     }
 }

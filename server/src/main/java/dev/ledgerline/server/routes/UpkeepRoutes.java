@@ -4,7 +4,6 @@ import dev.ledgerline.api.Json;
 import dev.ledgerline.api.VacuumReport;
 import dev.ledgerline.server.admission.Admission;
 import dev.ledgerline.server.http.Exchange;
-import dev.ledgerline.server.http.MediaTypes;
 import dev.ledgerline.server.http.PushedReply;
 import dev.ledgerline.server.http.Role;
 import dev.ledgerline.server.http.Route;
@@ -41,7 +40,7 @@ record UpkeepRoutes(Tables tables, Admission lanes) {
     private void vacuum(Exchange exchange) {
         boolean dryRun = exchange.query().flag("dryRun");
         run(exchange, () -> {
-            PushedReply reply = new PushedReply(exchange, MediaTypes.JSON_LINES);
+            PushedReply reply = new PushedReply(exchange);
             VacuumReport report = tables.open(exchange)
                     .vacuum()
                     .run(dryRun, path -> reply.line(Json.toBytes(Map.of("remove", Map.of("path", path)))));

@@ -440,21 +440,6 @@ class LaneTest {
                 .isTrue();
     }
 
-    @Test
-    void requestsThatWaitLeaveRoomForThoseThatTheyWaitFor() {
-        BufferBudget budget = new BufferBudget(16 << 20);
-        BufferBudget.Account first = budget.open(new Fake("a statement 0", Duration.ZERO));
-        BufferBudget.Account second = budget.open(new Fake("a statement 1", Duration.ZERO));
-
-        assertThat(first.tryChargeWaiting(3 << 20)).isTrue();
-        assertThat(second.tryChargeWaiting(1 << 20)).isFalse();
-        assertThat(second.tryChargeWaiting(1 << 10)).isTrue();
-        assertThat(budget.open(new Fake("a worker 0", Duration.ZERO)).tryCharge(8 << 20))
-                .isTrue();
-        first.close();
-        assertThat(second.tryChargeWaiting(1 << 20)).isTrue();
-    }
-
     private Lane shedding(int maxWaiting) {
         return new Lane(
                 "test",

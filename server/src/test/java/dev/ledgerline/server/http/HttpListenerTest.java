@@ -9,7 +9,6 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.Sequencing;
-import dev.ledgerline.core.catalog.TableEndedException;
 import dev.ledgerline.core.plan.IndexPending;
 import dev.ledgerline.core.runtime.Pending;
 import dev.ledgerline.server.Reply;
@@ -49,7 +48,6 @@ class HttpListenerTest {
                 Route.of("hang", "GET /hang/{lane}/{table}", Role.ANYONE, this::hang),
                 Route.of("write", "GET /write", Role.ANYONE, this::write),
                 Route.of("postpone", "GET /postpone", Role.ANYONE, this::postpone),
-                Route.of("ended", "GET /ended?times&keepsPlace", Role.ANYONE, this::meetEndedLog),
                 Route.of("list", "GET /list?pieces&lines", Role.ANYONE, this::listThenFail));
         listener.serve(new Site(routes, (exchange, role) -> {}, path -> Problem.PROBLEM_JSON, () -> Sequencing.NONE));
     }
@@ -74,13 +72,6 @@ class HttpListenerTest {
         get("/probe").reply().expect(204);
         released.complete(null);
         hanging.forEach(wire -> wire.reply().expect(204));
-    }
-
-    @Test
-    void aRequestThatMeetsAnEndedLogIsCalledNotFoundOnlyAfterAnotherLook() {
-        get("/ended?times=1").reply().expect(204);
-        get("/ended?times=2").reply().problem(404, "not_found");
-        get("/ended?times=1&keepsPlace=true").reply().problem(503, "busy");
     }
 
     @Test
@@ -306,21 +297,6 @@ class HttpListenerTest {
         @Override
         public void close() {
             openSources.decrementAndGet();
-        }
-    }
-
-    private void meetEndedLog(Exchange exchange) {
-        AtomicInteger tries = new AtomicInteger();
-        Runnable step = () -> {
-            if (tries.incrementAndGet() <= exchange.query().number("times")) {
-                throw new TableEndedException("t");
-            }
-            exchange.sendNoContent();
-        };
-        if (exchange.query().flag("keepsPlace")) {
-            exchange.moveTo(admission.uploads(), step);
-        } else {
-            exchange.runIn(admission.commits(), step);
         }
     }
 }

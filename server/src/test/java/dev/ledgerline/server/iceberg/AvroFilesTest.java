@@ -2,7 +2,6 @@ package dev.ledgerline.server.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.management.ThreadMXBean;
 import dev.ledgerline.api.ErrorCode;
@@ -12,17 +11,13 @@ import dev.ledgerline.core.store.Store;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.avro.Schema;
-import org.apache.avro.file.Codec;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileWriter;
-import org.apache.avro.file.DeflateCodec;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.generic.GenericRecordBuilder;
@@ -47,29 +42,6 @@ class AvroFilesTest {
     void open(@TempDir Path folder) {
         file = folder.resolve("list.avro");
         store = Stores.open(folder.toString());
-    }
-
-    @Test
-    void writingManyFilesLeavesNoNativeMemoryBehind() throws IOException {
-        Path status = Path.of("/proc/self/status");
-        assumeTrue(Files.exists(status), "The resident set is read from /proc");
-        // As if no collection had found them yet.
-        List<Codec> codecs =
-                Stream.generate(new AvroDeflate()::createInstance).limit(5_000).toList();
-        ByteBuffer block = ByteBuffer.wrap(new byte[] {1, 2, 3, 4}, 1, 3);
-        long beforeKib = residentKib(status);
-
-        for (Codec codec : codecs) {
-            codec.compress(block);
-        }
-
-        assertThat(residentKib(status) - beforeKib).isLessThan(32L * codecs.size());
-        assertThat(new DeflateCodec(1).decompress(codecs.get(0).compress(block)))
-                .isEqualTo(block);
-    }
-
-    private static long residentKib(Path status) throws IOException {
-        return Long.parseLong(Files.readString(status).replaceFirst("(?s).*VmRSS:\\s*(\\d+).*", "$1"));
     }
 
     @Test

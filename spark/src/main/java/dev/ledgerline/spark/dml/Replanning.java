@@ -2,7 +2,6 @@ package dev.ledgerline.spark.dml;
 
 import dev.ledgerline.spark.LedgerlineTable;
 import dev.ledgerline.spark.Trees;
-import dev.ledgerline.spark.rules.Recursions;
 import dev.ledgerline.spark.scan.PlanScan;
 import java.util.Optional;
 import org.apache.spark.sql.ExperimentalMethods;
@@ -18,8 +17,8 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 
 /**
  * An optimizer rule that starts a {@link Rewrite} or an {@link InsertOnlyMerge} over with its {@link FixedSources}. A catalog can add a rule only to
- * the optimizer's end, where the copies of a source are no longer alike. It also clears the way for a DELETE of all rows and
- * for {@link Recursions}, and leaves all other plans alone.
+ * the optimizer's end, where the copies of a source are no longer alike. It also clears the way for a DELETE of all rows, and
+ * leaves all other plans alone.
  */
 public final class Replanning extends Rule<LogicalPlan> {
     private static final Replanning RULE = new Replanning();
@@ -53,6 +52,6 @@ public final class Replanning extends Rule<LogicalPlan> {
                         ? table.insertOnlyMerge().flatMap(InsertOnlyMerge::takeFixedPlan)
                         : Optional.empty())
                 .map(SparkSession.active().sessionState().optimizer()::execute)
-                .orElseGet(() -> Recursions.withoutRuntimeFilters(plan));
+                .orElse(plan);
     }
 }

@@ -56,7 +56,7 @@ public final class FooterCheck {
         }
         DataFile file = part.file();
         Store folder = storeAt(Objects.requireNonNullElse(file.root(), tableFolder));
-        FileChecksum.requireForPart(folder, file.path(), file.size(), part.start(), file.crc32c());
+        FileChecksum.requireIfSmall(folder, file.path(), file.size(), file.crc32c());
         StoredFooter footer = StoredFooter.of(folder, file.path(), file.size(), Integer.MAX_VALUE);
         if (footer == null) {
             return false;

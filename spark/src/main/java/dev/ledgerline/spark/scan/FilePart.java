@@ -33,14 +33,8 @@ public record FilePart(
         return of(file, 0, TO_THE_END);
     }
 
-    /**
-     * Parts of about equal length, of up to {@code mostBytes}. A file with a {@code crc32c} stays whole, since only all
-     * of it can be tested, and a query may run any one task alone.
-     */
+    /** Parts of about equal length, of up to {@code mostBytes}. */
     public static List<FilePart> cut(DataFile file, long mostBytes) {
-        if (file.crc32c() != null) {
-            return List.of(whole(file));
-        }
         long count = Math.min(MOST_PARTS, 1 + Math.max(0, file.size() - 1) / mostBytes);
         long length = file.size() / count;
         return LongStream.range(0, count)

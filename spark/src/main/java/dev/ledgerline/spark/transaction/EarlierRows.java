@@ -2,7 +2,6 @@ package dev.ledgerline.spark.transaction;
 
 import dev.ledgerline.api.CommitInfo;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.spark.LedgerlineTable;
 import dev.ledgerline.spark.Source;
 import dev.ledgerline.spark.TableRef;
 import dev.ledgerline.spark.scan.FileGroups;
@@ -63,7 +62,7 @@ final class EarlierRows {
     }
 
     /**
-     * For a statement whose effect may rest on anything that the program knows. Whatever has left Spark can come back as any file, table
+     * For a statement that takes the rows which its source lacks. Whatever has left Spark can come back as any file, table
      * or literal, so the oldest such read counts, whichever files it had. Only other writers' commits count against it.
      */
     static EarlierRows takenOut(TableRef table) {
@@ -82,20 +81,6 @@ final class EarlierRows {
         }
         List<TableMemory.Held> looks = Provenance.memoryUpToNow(table).latestBehind(ANY_COLLECTED).stream()
                 .filter(held -> held.look().mayHaveGivenAnyOf(columns))
-                .toList();
-        return new EarlierRows(table, looks, List.of());
-    }
-
-    /** A program that has collected whole rows can have stored them by itself, where Spark saw no write. */
-    static EarlierRows behindUnseenCopies(LedgerlineTable target) {
-        TableRef table = target.ref();
-        List<Source.Stored> places = RunningStatement.foreignPlaces();
-        if (places.isEmpty() || Provenance.memoryUpToNow(table).copies().sawFilled(places)) {
-            return none(table);
-        }
-        List<String> columns = List.of(target.layout().schema().fieldNames());
-        List<TableMemory.Held> looks = Provenance.memory(table).latestBehind(ANY_COLLECTED).stream()
-                .filter(held -> columns.stream().allMatch(column -> held.look().mayHaveGivenAnyOf(Set.of(column))))
                 .toList();
         return new EarlierRows(table, looks, List.of());
     }
@@ -271,45 +256,17 @@ final class EarlierRows {
                     || (goesByKeys && held.isUsed && !latest.contains(held))) {
                 continue;
             }
-            requireUnreached(held, unseenBy(held), files, held.look().where());
-        }
-    }
-
-    /**
-     * The same for the oldest read, which stands for all later ones, whichever files those had.
-     *
-     * @param isUpsert whether it sets its keys whoever has appended them
-     */
-    void requireUntaken(FileSelection files, boolean isUpsert) {
-        for (TableMemory.Held held : looks) {
-            requireUnreached(held, isUpsert ? revisionsByOthers(held) : unseenBy(held), files, null);
-        }
-    }
-
-    /** @param where the files in which others' commits count. Null is all */
-    void requireOnlyAppendedTo(@Nullable String where) {
-        for (TableMemory.Held held : looks) {
-            if (revisionsByOthers(held).mayTouch(where, FileGroups.ALL)) {
+            Changes unseen = unseenBy(held);
+            if (unseen.isEmpty()) {
+                continue;
+            }
+            // Any commit may have moved such rows into another file, but for the rounds that have passed this check.
+            Changes since = Changes.withRearrangements(
+                    held.completeUntil, table, commit -> !held.isUsed || !isOwn(commit) || isUnseen(commit, held));
+            if (since.mayTouch(Read.both(files.where(), held.look().where()), files.groups())
+                    && unseen.mayTouch(held.look().where(), files.groups().plus(movedSince(held)))) {
                 throw refusal(held.look());
             }
-        }
-    }
-
-    private Changes revisionsByOthers(TableMemory.Held held) {
-        return Changes.since(held.completeUntil, table, commit -> !Changes.isAppend(commit) && !isOwn(commit));
-    }
-
-    /** @param read the files in which the unseen commits count. Null is all */
-    private void requireUnreached(TableMemory.Held held, Changes unseen, FileSelection files, @Nullable String read) {
-        if (unseen.isEmpty()) {
-            return;
-        }
-        // Any commit may have moved such rows into another file, but for the rounds that have passed this check.
-        Changes since = Changes.withRearrangements(
-                held.completeUntil, table, commit -> !held.isUsed || !isOwn(commit) || isUnseen(commit, held));
-        if (since.mayTouch(Read.both(files.where(), read), files.groups())
-                && unseen.mayTouch(read, files.groups().plus(movedSince(held)))) {
-            throw refusal(held.look());
         }
     }
 

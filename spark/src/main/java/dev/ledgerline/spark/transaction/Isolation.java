@@ -2,12 +2,15 @@ package dev.ledgerline.spark.transaction;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.schema.TableProperties;
+import dev.ledgerline.spark.LedgerlineCatalog;
 import dev.ledgerline.spark.LedgerlineTable;
 import dev.ledgerline.spark.TableRef;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ record Isolation(boolean isSerializable, @Nullable Long readVersion, boolean fol
     private static final String READ_VERSION = "readVersion";
 
     private static final String SETTINGS = "spark.ledgerline.";
+    private static final String CATALOGS = "spark.sql.catalog.";
     private static final String NONE = "none";
 
     static Isolation of(LedgerlineTable table, CaseInsensitiveStringMap options) {
@@ -68,10 +72,8 @@ record Isolation(boolean isSerializable, @Nullable Long readVersion, boolean fol
             if (key.equals(SETTINGS + LEVEL)) {
                 found.put(LEVEL, value);
             } else if (key.startsWith(versionOf)) {
-                if (new NameInSetting(key, key.substring(versionOf.length())).means(table)
-                        && !found.computeIfAbsent(READ_VERSION, unused -> value).equalsIgnoreCase(value)) {
-                    throw LedgerlineException.badRequest("Two settings give " + table.name() + " different values of "
-                            + READ_VERSION + ", so nothing was written. RESET " + key + " or the other.");
+                if (names(key.substring(versionOf.length()), table, all)) {
+                    found.put(READ_VERSION, value);
                 }
             } else if (key.toLowerCase(Locale.ROOT).startsWith(SETTINGS)) {
                 throw LedgerlineException.badRequest("Ledgerline has no setting " + key + ", so nothing was written."
@@ -79,6 +81,38 @@ record Isolation(boolean isSerializable, @Nullable Long readVersion, boolean fol
             }
         });
         return found;
+    }
+
+    /** With or without a catalog before it. Another catalog may have another table of the same name. */
+    private static boolean names(String name, TableRef table, Map<String, String> settings) {
+        if (name.equals(table.name())) {
+            return true;
+        }
+        int dot = name.indexOf('.');
+        String bare = name.substring(dot + 1);
+        List<LedgerlineCatalog> catalogs = catalogsIn(settings, dot < 0 ? null : name.substring(0, dot));
+        if (bare.equals(table.name()) && catalogs.stream().anyMatch(catalog -> catalog.serves(table))) {
+            return true;
+        }
+        if (catalogs.stream().noneMatch(catalog -> catalog.lists(bare))
+                && catalogsIn(settings, null).stream().noneMatch(catalog -> catalog.lists(name))) {
+            throw LedgerlineException.badRequest(
+                    "The setting " + SETTINGS + READ_VERSION + "." + name
+                            + " names no table, so nothing was written. RESET it, and spell the name as `ledgerline tables` does.");
+        }
+        return false;
+    }
+
+    /** Ledgerline's, or only the one of this name. */
+    private static List<LedgerlineCatalog> catalogsIn(Map<String, String> settings, @Nullable String name) {
+        return settings.entrySet().stream()
+                .filter(setting -> setting.getKey().startsWith(CATALOGS)
+                        && setting.getValue().equals(LedgerlineCatalog.class.getName()))
+                .map(setting -> setting.getKey().substring(CATALOGS.length()))
+                .filter(catalog -> name == null || catalog.equals(name))
+                .map(SparkSession.active().sessionState().catalogManager()::catalog)
+                .map(LedgerlineCatalog.class::cast)
+                .toList();
     }
 
     private static long versionOf(TableRef table, String stated) {

@@ -1,6 +1,5 @@
 package dev.ledgerline.spark.transaction;
 
-import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.spark.LedgerlineTable;
 import dev.ledgerline.spark.Source;
 import dev.ledgerline.spark.TableRef;
@@ -10,7 +9,6 @@ import dev.ledgerline.spark.transaction.provenance.Provenance;
 import dev.ledgerline.spark.transaction.provenance.Scans;
 import dev.ledgerline.spark.transaction.provenance.ValueLists;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,10 +25,8 @@ import org.apache.spark.sql.catalyst.expressions.InSubquery;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.plans.logical.AlterTableCommand;
 import org.apache.spark.sql.catalyst.plans.logical.DropTable;
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.MergeRows;
 import org.apache.spark.sql.catalyst.plans.logical.RowLevelWrite;
-import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -74,21 +70,6 @@ public final class RunningStatement {
     /** The code of a foreachBatch runs inside its batch's execution. */
     public static boolean isNoneOrABatch() {
         return find().map(IncrementalExecution.class::isInstance).orElse(true);
-    }
-
-    /** Spark commits each INSERT clause by itself, and a later one may conflict with an earlier. */
-    public static void requireOneWritePerTable() {
-        Set<String> written = new HashSet<>();
-        for (V2WriteCommand write : find().map(statement -> Trees.nodes(statement.analyzed(), V2WriteCommand.class))
-                .orElse(List.of())) {
-            if (write.table() instanceof DataSourceV2Relation target
-                    && target.table() instanceof LedgerlineTable table
-                    && !written.add(table.ref().identity())) {
-                throw LedgerlineException.badRequest("This statement has several INSERT clauses for " + table.name()
-                        + ", which Spark would commit one by one. Nothing was written. Join them by UNION ALL, or"
-                        + " make a statement of each.");
-            }
-        }
     }
 
     public static boolean isAlter() {
@@ -162,6 +143,13 @@ public final class RunningStatement {
                 .collect(Collectors.toSet());
     }
 
+    /** The columns by which its queries keep only the rows of {@code table} that are IN a list. */
+    static Set<String> columnsWithValuesToKeep(TableRef table) {
+        return sources(table)
+                .flatMap(source -> source instanceof Source.Listed listed ? Stream.of(listed.column()) : null)
+                .collect(Collectors.toSet());
+    }
+
     /** Whether it is a MERGE that rewrites files and has WHEN NOT MATCHED THEN INSERT. */
     static boolean insertsUnmatchedRows() {
         return Trees.nodes(find().orElseThrow().normalized(), MergeRows.class).stream()
@@ -201,6 +189,7 @@ public final class RunningStatement {
         return Read.among(table, sources.stream()).isPresent()
                 && sources.stream()
                         .allMatch(source -> source instanceof Source.Step
+                                || source instanceof Source.Listed
                                 || source.equals(Places.of(table))
                                 || (source instanceof TableRef read && read.isSameTable(table))
                                 || (source instanceof Source.Untraced rows && rows.way() == Source.Way.RDD));
@@ -213,13 +202,6 @@ public final class RunningStatement {
     private static Stream<QueryExecution> queries() {
         QueryExecution statement = find().orElseThrow();
         return Stream.concat(Stream.of(statement), feedingBatch(statement).stream());
-    }
-
-    /** The files, databases and other catalogs' tables that it reads. */
-    static List<Source.Stored> foreignPlaces() {
-        return Trees.nodes(find().orElseThrow().normalized(), LogicalPlan.class).stream()
-                .flatMap(Places::foreign)
-                .toList();
     }
 
     /** The folders and tables that its rows come from, apart from {@code table}. */

@@ -12,6 +12,7 @@ import dev.ledgerline.spark.transaction.provenance.CachedQueries;
 import dev.ledgerline.spark.write.Effect;
 import dev.ledgerline.spark.write.Overwrite;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
@@ -39,10 +40,6 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
         Read read =
                 read().map(all -> earlier.mayExist() ? all : all.byKeys(keys)).orElse(null);
         if (scan != null) {
-            if (table.insertOnlyMerge().isPresent()) {
-                requireUnchangedSinceUnseenCopy();
-                requireNoRowsGone(scan.where());
-            }
             earlier.requireUnchangedByOthers().requireUnrevised(FileGroups.ALL).letThrough();
         } else if (isolation.isSerializable()) {
             Read collected = earlier.requireNoInserts().orElse(null);
@@ -82,8 +79,9 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
         TableRef version = read == null ? table.ref() : table.ref().at(read.newest());
         FileSelection files = filesOf(
                 version, new Conditions(table.layout()).toSql(scope.planned().toArray(Filter[]::new)));
-        requireVersionIfSerializable("an overwrite");
+        requireVersionIfSerializable();
         takenOut(version).requireUnwritten(files.where());
+        requireNoneLeftOut(files, RunningStatement.columnsWithValuesToKeep(version));
         EarlierRows earlier = earlierRows(version);
         if (read != null) {
             earlier.requireUnchanged();
@@ -95,7 +93,7 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
     /** A DELETE of whole files. */
     public Effect remove(Predicate[] predicates) {
         FileSelection files = filesOf(table.ref(), new Conditions(table.layout()).toSql(predicates));
-        requireNoNewerRows(files);
+        requireNoneLeftOut(files, RunningStatement.columnsWithValuesToKeep());
         return checked(Effect.replacing("delete", files, PartitionFilter.of(predicates, table.layout()), false), null);
     }
 
@@ -109,16 +107,12 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
         TableRef target = table.ref();
         Read read = read().orElse(null);
         if (RunningStatement.changesUnmatchedRows()) {
-            requireVersionIfSerializable("a MERGE with BY SOURCE");
             takenOut(target).requireUnwritten(files == null ? null : files.where());
+            if (files != null) {
+                requireNoneLeftOut(files, RunningStatement.columnsWithValuesToKeep(target));
+            }
         }
         EarlierRows earlier = earlierRows(target).requireUnchanged();
-        if (!operation.equals("delete")) {
-            requireUnchangedSinceUnseenCopy();
-        }
-        if (RunningStatement.insertsUnmatchedRows()) {
-            requireNoRowsGone(files == null ? null : files.where());
-        }
         boolean goesByKeys = read == null && RunningStatement.touchesOnlyEqualKeys();
         if (!goesByKeys || !operation.equals("delete")) {
             earlier.requireUnrevised(
@@ -132,7 +126,7 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
                 requireUnreached(files, read.oldest());
             }
             earlier.requireUnreached(files, upsertFrom, goesByKeys);
-            requireNoNewerRows(files);
+            requireNoneLeftOut(files, RunningStatement.columnsWithValuesToKeep());
         }
         earlier.letThrough();
         if (read == null && files != null && earlier.mayExist()) {
@@ -157,29 +151,10 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
         return rewrite(operation, files).marking(readsOtherRows ? Effect.Marks.BY_FILE : Effect.Marks.BY_ROW);
     }
 
-    /**
-     * For a statement that changes rows of {@code files}, and whose literals may be collected values. By default only a
-     * list of values to keep counts as such, since a SELECT would otherwise stop every later change of newer rows.
-     */
-    private void requireNoNewerRows(FileSelection files) {
-        if (isolation.isSerializable()) {
-            boolean isUpsert = RunningStatement.onlyUpdatesAndInserts() && RunningStatement.touchesOnlyEqualKeys();
-            takenOut(files.table()).requireUntaken(files, isUpsert);
-        }
+    /** For a statement that keeps, of {@code files}, only the rows with listed values in these columns. */
+    private void requireNoneLeftOut(FileSelection files, Set<String> columns) {
         if (isolation.followsEarlierReads()) {
-            EarlierRows.behindListOfValuesToKeep(files.table(), RunningStatement.columnsWithValuesToKeep())
-                    .requireUnreached(files, null, false);
-        }
-    }
-
-    /**
-     * For a MERGE that inserts. Its literals may be of a row that another has deleted, which no present file shows.
-     *
-     * @param where the files in which it looks for matches. Null is all
-     */
-    private void requireNoRowsGone(@Nullable String where) {
-        if (isolation.isSerializable()) {
-            takenOut(table.ref()).requireOnlyAppendedTo(where);
+            EarlierRows.behindListOfValuesToKeep(files.table(), columns).requireUnreached(files, null, false);
         }
     }
 
@@ -209,27 +184,24 @@ public record Transaction(LedgerlineTable table, Isolation isolation) {
                 .map(read -> new Read(versions.oldest(), versions.newest(), read.where()));
     }
 
-    private void requireUnchangedSinceUnseenCopy() {
-        if (isolation.followsEarlierReads()) {
-            EarlierRows.behindUnseenCopies(table).requireUnchangedByOthers();
-        }
-    }
-
     private EarlierRows earlierRows(TableRef version) {
         return isolation.followsEarlierReads() ? EarlierRows.behindSources(version) : EarlierRows.none(version);
     }
 
+    /** Whether nothing tells how old the statement's rows are: it states no version, and has a source besides its target. */
+    private boolean isUndated() {
+        return isolation.followsEarlierReads() && !RunningStatement.readsOnly(table.ref());
+    }
+
     private EarlierRows takenOut(TableRef version) {
-        return isolation.followsEarlierReads() ? EarlierRows.takenOut(version) : EarlierRows.none(version);
+        return isUndated() ? EarlierRows.takenOut(version) : EarlierRows.none(version);
     }
 
     /** Its rows may be another program's copy. This is no conflict, since a retry would fare no better. */
-    private void requireVersionIfSerializable(String statement) {
-        if (Isolation.isSerializable(table)
-                && isolation.followsEarlierReads()
-                && !RunningStatement.readsOnly(table.ref())) {
-            throw LedgerlineException.badRequest(table.name() + " is serializable, so " + statement
-                    + " from other sources must state the version that its rows were made from. Nothing was committed. If they were not"
+    private void requireVersionIfSerializable() {
+        if (Isolation.isSerializable(table) && isUndated()) {
+            throw LedgerlineException.badRequest(table.name() + " is serializable, so an overwrite from other sources"
+                    + " must state the version that its rows were made from. Nothing was committed. If they were not"
                     + " made from the table, " + Isolation.howToState("none", table.ref())
                     + ". Otherwise give that version in place of none.");
         }

@@ -6,7 +6,6 @@ import dev.ledgerline.api.Position;
 import dev.ledgerline.core.staging.WrittenFolder;
 import dev.ledgerline.spark.LedgerlineTable;
 import dev.ledgerline.spark.Options;
-import dev.ledgerline.spark.rules.SeenOverwrites;
 import dev.ledgerline.spark.stream.MicroBatch;
 import dev.ledgerline.spark.stream.StreamWriters;
 import dev.ledgerline.spark.transaction.Holds;
@@ -117,9 +116,6 @@ public final class LedgerlineWrite
 
     @Override
     public BatchWrite toBatch() {
-        if (overwrite != null) {
-            SeenOverwrites.requireWrite(table);
-        }
         Holds.keepForStatement(table.ref());
         return new Job(Transaction.on(table, info.options()));
     }

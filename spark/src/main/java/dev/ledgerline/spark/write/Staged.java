@@ -6,7 +6,6 @@ import dev.ledgerline.client.TableClient;
 import dev.ledgerline.spark.Definitions;
 import dev.ledgerline.spark.LedgerlineTable;
 import dev.ledgerline.spark.TableRef;
-import dev.ledgerline.spark.rules.SeenOverwrites;
 import java.util.Set;
 import org.apache.spark.sql.connector.catalog.Column;
 import org.apache.spark.sql.connector.catalog.StagedTable;
@@ -102,7 +101,6 @@ public abstract sealed class Staged implements StagedTable, SupportsWrite {
         }
 
         public static Replacement of(LedgerlineTable table, TableInfo stated) {
-            SeenOverwrites.requireReplacement(table);
             Definitions.requireSame(table.name(), table.definition(), stated);
             return new Replacement(table);
         }

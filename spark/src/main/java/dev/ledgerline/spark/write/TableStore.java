@@ -65,18 +65,6 @@ public final class TableStore {
         return notes.write(table.id(), paths);
     }
 
-    /**
-     * Runs {@code storing} under notes of its files, and returns their names. Vacuum takes those of a task that is paused
-     * for long, and would know nothing of the files that come afterwards.
-     */
-    public List<String> noting(List<String> paths, Runnable storing) {
-        List<String> names = note(paths);
-        storing.run();
-        return names.stream().allMatch(name -> folder.size(name) >= 0)
-                ? names
-                : Stream.concat(names.stream(), note(paths).stream()).toList();
-    }
-
     boolean isNoted(String path) {
         return notes.anyLists(table.id(), path);
     }

@@ -173,9 +173,9 @@ public final class TaskWriter implements DataWriter<InternalRow> {
     }
 
     private void storeWaiting() throws IOException {
-        notes.addAll(store.noting(pathsFrom(stored), () -> IntStream.range(stored, written.size())
-                .forEach(number -> store.put(written.get(number).path(), local(number)))));
+        notes.addAll(store.note(pathsFrom(stored)));
         for (; stored < written.size(); stored++) {
+            store.put(written.get(stored).path(), local(stored));
             Files.delete(local(stored));
         }
         waitingBytes = 0;

@@ -44,13 +44,6 @@ public record SpareFolder(Store table, String root) {
         }
     }
 
-    /** Opens a folder of the table in {@code location}. That of its spares is reached from there, and so through no link. */
-    public static Store storeAt(String folder, String location, Function<String, Store> stores) {
-        return folder.startsWith(location + "/") && !folder.equals(SpareRoot.original(folder))
-                ? stores.apply(location).under(folder.substring(location.length() + 1))
-                : stores.apply(folder);
-    }
-
     public Store store() {
         return table.under(SpareRoot.folderFor(root));
     }

@@ -12,11 +12,8 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.store.Upload;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
@@ -111,28 +108,6 @@ public final class DirectoryStore implements Store {
         } catch (IOException failure) {
             requireAbsent("read", path, failure);
             return -1;
-        }
-    }
-
-    @Override
-    public void getFile(String name, long likelyBytes, Path target) {
-        Path path = path(name);
-        SeekableByteChannel source;
-        try {
-            source = folders.openStepByStep(path);
-        } catch (IOException failure) {
-            requireAbsent("read", path, failure);
-            throw CorruptException.missing(name);
-        }
-        try (source) {
-            if (Files.isDirectory(path)) {
-                throw CorruptException.missing(name);
-            }
-            try (OutputStream copy = Files.newOutputStream(target)) {
-                Channels.newInputStream(source).transferTo(copy);
-            }
-        } catch (IOException failure) {
-            throw StoreException.failed("copy " + path + " to", target.toString(), failure);
         }
     }
 

@@ -33,8 +33,9 @@ final class DiskSpace {
     /** The local directory and its folders. */
     private static final long BASE_BYTES = (1 + LocalFolder.values().length) * BLOCK_BYTES;
 
-    /** Their records take under a kilobyte each, and so a sixteenth of the heap. 600M files need 18,000, and a large merge 3,000. */
-    private static final long MOST_CACHE_FILES = Runtime.getRuntime().maxMemory() / (16 << 10);
+    /** Bounds the heap that describes them, which is under a kilobyte each. 600M files need 18,000, and a large merge 3,000. */
+    private static final long MOST_CACHE_FILES =
+            Math.max(16_384, Runtime.getRuntime().maxMemory() / (16 << 10));
 
     /** Held files leave this part of the cap to the others, through which merges and index builds read. */
     private static final int SPARE_SHARE = 32;

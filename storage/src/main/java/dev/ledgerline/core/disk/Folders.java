@@ -9,16 +9,12 @@ import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.SeekableByteChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SecureDirectoryStream;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Makes, syncs and removes the folders of a directory store, and keeps symbolic links out. Thread-safe. */
@@ -64,26 +60,6 @@ final class Folders {
                     ErrorCode.FORBIDDEN,
                     path + " is reached through a symbolic link, which a store does not follow. Put the real file or"
                             + " folder there, or a bind mount.");
-        }
-    }
-
-    /** Opens each step through the folder above it, so that no link is followed even if it is there only for a moment. */
-    SeekableByteChannel openStepByStep(Path file) throws IOException {
-        requireNoLinks(file);
-        try (DirectoryStream<Path> top = Files.newDirectoryStream(root)) {
-            // Java has such handles on Linux, but not on every system.
-            return top instanceof SecureDirectoryStream<Path> secure
-                    ? open(secure, root.relativize(file))
-                    : FileChannel.open(file, READ, NOFOLLOW_LINKS);
-        }
-    }
-
-    private static SeekableByteChannel open(SecureDirectoryStream<Path> folder, Path steps) throws IOException {
-        if (steps.getNameCount() == 1) {
-            return folder.newByteChannel(steps, Set.of(READ, NOFOLLOW_LINKS));
-        }
-        try (SecureDirectoryStream<Path> next = folder.newDirectoryStream(steps.getName(0), NOFOLLOW_LINKS)) {
-            return open(next, steps.subpath(1, steps.getNameCount()));
         }
     }
 

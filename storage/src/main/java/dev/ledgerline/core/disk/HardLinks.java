@@ -6,7 +6,6 @@ import dev.ledgerline.core.runtime.Platform;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.StoreException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -38,15 +37,6 @@ public final class HardLinks {
      * @return false if there is no such file, or the file system refuses, as it does across mounts and may for another user's file
      */
     public boolean link(String name) {
-        return link(name, true);
-    }
-
-    /** The same, but false if another file has that name. */
-    public boolean linkIfFree(String name) {
-        return link(name, false);
-    }
-
-    private boolean link(String name, boolean replaces) {
         Path original = from.resolve(Names.checked(name));
         Path link = to.root().resolve(name);
         try {
@@ -57,46 +47,20 @@ public final class HardLinks {
             }
             Path folder = Folders.parent(link);
             Folders.make(folder);
-            Path made = replaces ? temporaryIn(folder) : link;
+            Path temporary = folder.resolve(
+                    Names.TEMPORARY + Long.toHexString(Platform.system().randomLong()));
             try {
-                Files.createLink(made, original.toRealPath());
+                Files.createLink(temporary, original.toRealPath());
             } catch (FileSystemException refused) {
                 to.removeIfEmpty(folder);
-                return Files.exists(link, NOFOLLOW_LINKS) && isSame(original, link);
+                return false;
             }
-            if (replaces) {
-                Files.move(made, link, StandardCopyOption.ATOMIC_MOVE);
-            }
+            Files.move(temporary, link, StandardCopyOption.ATOMIC_MOVE);
             note(folder);
             return true;
         } catch (IOException failure) {
             throw StoreException.failed("create", link.toString(), failure);
         }
-    }
-
-    /** Puts a copy in the place of a link, so that no write into the original reaches it. */
-    public void separate(String name) {
-        Path link = to.root().resolve(Names.checked(name));
-        Path copy = temporaryIn(Folders.parent(link));
-        try {
-            if ((Integer) Files.getAttribute(link, "unix:nlink") > 1) {
-                Files.copy(link, copy);
-                try (FileChannel content = FileChannel.open(copy)) {
-                    content.force(true);
-                }
-                Files.move(copy, link, StandardCopyOption.ATOMIC_MOVE);
-                note(Folders.parent(link));
-            }
-        } catch (NoSuchFileException vacuumed) {
-            // No version needs it.
-        } catch (IOException failure) {
-            throw StoreException.failed("copy", link.toString(), failure);
-        }
-    }
-
-    private static Path temporaryIn(Path folder) {
-        return folder.resolve(
-                Names.TEMPORARY + Long.toHexString(Platform.system().randomLong()));
     }
 
     private static boolean isSame(Path original, Path link) throws IOException {

@@ -20,7 +20,6 @@ public record Resources(
         Allowance slotsAhead,
         Allowance largeSlots,
         Allowance restores,
-        Allowance indexBundles,
         LocalDisk disk,
         IoScheduler io)
         implements AutoCloseable {
@@ -91,7 +90,6 @@ public record Resources(
                 // These two take the most that they may need, and borrow from the cache what they do need.
                 new Allowance("reading large commits", counted / 6, platform),
                 new Allowance("restores", counted / 6, platform),
-                new Allowance("results' indexes", counted / 12, platform, cache.newLoan()::resize),
                 disk,
                 io);
     }

@@ -4,7 +4,6 @@ import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * Bounds the calls in flight. A class may begin one only while fewer than its limit are under way, so the top of the
  * range is reserved for the log, and the middle for the foreground. Waiting calls go by class, then by arrival.
  * But on a slow store many logs could fill the range for good, so the foreground goes first while it holds under a quarter.
- * And each table's first few calls of a lower class may pass that class's limit, so that no large job starves the others.
  *
  * <p>A store may hang for some tables only. So a table's log holds at most a multiple of what is free, tables whose logs
  * are silent stay out of the top of the range, and the classes of the other tables divide what those leave. The last
@@ -43,7 +41,6 @@ final class Connections {
         int calls;
         int held;
         int heldByLog;
-        final Map<IoClass, Integer> heldByClass = new EnumMap<>(IoClass.class);
 
         @Nullable
         Long unansweredSinceNanos;
@@ -127,7 +124,6 @@ final class Connections {
             isHeld = false;
             inFlight--;
             share.held--;
-            share.heldByClass.merge(ioClass, -1, Integer::sum);
             heldByForeground -= ioClass == IoClass.FOREGROUND ? 1 : 0;
             share.heldByLog -= ioClass == IoClass.LOG ? 1 : 0;
         }
@@ -285,7 +281,6 @@ final class Connections {
         place.isHeld = true;
         inFlight++;
         share.held++;
-        share.heldByClass.merge(place.ioClass, 1, Integer::sum);
         heldByForeground += place.ioClass == IoClass.FOREGROUND ? 1 : 0;
         if (place.ioClass == IoClass.LOG) {
             share.heldByLog++;
@@ -299,11 +294,6 @@ final class Connections {
         return Math.min(limitOf(place, 0), most * (place.share.heldByLog == 0 ? 7 : 6) / 8);
     }
 
-    /** Room above the limit for the first few calls of a table's class, which a flood of another's would keep waiting. */
-    private static int leastShareOf(Place place, int left) {
-        return place.share.heldByClass.getOrDefault(place.ioClass, 0) < left / 24 ? left / 8 : 0;
-    }
-
     private int limitOf(Place place, int heldBySilent) {
         int left = most - heldBySilent;
         return switch (place.ioClass) {
@@ -311,8 +301,7 @@ final class Connections {
             case FOREGROUND -> heldBySilent + left * 5 / 8;
             // A busy log alone can hold three eighths, and it is the one that needs compaction most.
             case BULK, FILL_AHEAD, UPKEEP ->
-                heldBySilent
-                        + Math.min(left * 3 / 8 + place.share.heldByLog + leastShareOf(place, left), left * 9 / 16);
+                heldBySilent + Math.min(left * 3 / 8 + place.share.heldByLog, left * 9 / 16);
         };
     }
 }

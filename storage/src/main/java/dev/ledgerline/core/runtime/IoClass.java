@@ -42,7 +42,7 @@ public enum IoClass {
     }
 
     /** The class of bulk work that the calling thread begins. */
-    public static IoClass ofBulkWork() {
+    static IoClass ofBulkWork() {
         return current() == FOREGROUND ? BULK : current();
     }
 

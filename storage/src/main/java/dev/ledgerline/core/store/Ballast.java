@@ -21,7 +21,7 @@ public final class Ballast {
     private final String name;
     private final long leastBytes;
 
-    Ballast(Store root, String name, long leastBytes) {
+    private Ballast(Store root, String name, long leastBytes) {
         this.root = root;
         this.name = name;
         this.leastBytes = leastBytes;
@@ -47,17 +47,15 @@ public final class Ballast {
         return !root.canFill() || (root.size(forAlter(root).name) >= 0 && root.size(forFreeing(root).name) >= 0);
     }
 
-    /** Writes the object if there is room, unless it is in place and has {@code bytes}, or the store cannot fill. False if that failed. */
-    public boolean restore(long bytes) {
+    /** Writes the object if there is room, unless it is in place and has {@code bytes}, or the store cannot fill. */
+    public void restore(long bytes) {
         try {
             if (root.canFill() && root.size(name) < Math.max(leastBytes, bytes)) {
                 root.delete(List.of(name));
                 write(Math.max(leastBytes, bytes * 3 / 2));
             }
-            return true;
         } catch (StoreException failure) {
             LOG.debug("The ballast is not in place: {}", failure.detail());
-            return false;
         }
     }
 
@@ -91,7 +89,7 @@ public final class Ballast {
 
     /** The bytes are noise, since a file system may compress them. */
     private void write(long bytes) {
-        ByteBuffer piece = ByteBuffer.allocate((int) Math.min(bytes, PIECE_BYTES));
+        ByteBuffer piece = ByteBuffer.allocate(PIECE_BYTES);
         long noise = 1;
         try (Upload upload = root.upload(name)) {
             for (long written = 0; written < bytes; written += PIECE_BYTES) {

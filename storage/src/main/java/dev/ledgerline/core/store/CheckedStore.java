@@ -17,7 +17,7 @@ public final class CheckedStore extends ForwardingStore {
         try {
             check.require();
         } catch (StoreException failure) {
-            if (!StoreException.tellsOfFullStore(failure)) {
+            if (!failure.isFull()) {
                 throw failure;
             }
             LoggerFactory.getLogger(CheckedStore.class)

@@ -155,11 +155,6 @@ final class FolderStore implements Store {
     }
 
     @Override
-    public void deleteMarkersOf(String inner) {
-        parent.deleteMarkersOf(prefix + inner);
-    }
-
-    @Override
     public List<String> hiddenAmong(List<String> absent) {
         return parent.hiddenAmong(absent.stream().map(name -> prefix + name).toList()).stream()
                 .map(name -> name.substring(prefix.length()))
@@ -184,11 +179,6 @@ final class FolderStore implements Store {
     @Override
     public void getFile(String name, long likelyBytes, Path target) {
         parent.getFile(prefix + name, likelyBytes, target);
-    }
-
-    @Override
-    public void tryOut(String name) {
-        parent.tryOut(prefix + name);
     }
 
     @Override

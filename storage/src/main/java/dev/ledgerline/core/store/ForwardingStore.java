@@ -116,11 +116,6 @@ public abstract class ForwardingStore implements Store {
     }
 
     @Override
-    public void deleteMarkersOf(String folder) {
-        inner.deleteMarkersOf(folder);
-    }
-
-    @Override
     public List<String> hiddenAmong(List<String> absent) {
         return inner.hiddenAmong(absent);
     }
@@ -148,11 +143,6 @@ public abstract class ForwardingStore implements Store {
     @Override
     public OptionalLong clockMillis(String prefix) {
         return inner.clockMillis(prefix);
-    }
-
-    @Override
-    public void tryOut(String name) {
-        inner.tryOut(name);
     }
 
     @Override

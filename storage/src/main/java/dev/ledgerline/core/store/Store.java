@@ -221,15 +221,8 @@ public interface Store {
     }
 
     /**
-     * Finds out which conditions the server heeds, for {@link StoreCheck}. Until then it trusts none but that of a plain create.
-     *
-     * @param name a new one. The caller deletes whatever it holds afterwards
-     */
-    default void tryOut(String name) {}
-
-    /**
      * Zero, unless this store cannot tell a {@linkplain #prepareDelete prepared} delete's objects from later ones. Then the
-     * delete expires this long after it was prepared. Does no I/O, and assumes the worst before {@link #tryOut}.
+     * delete expires this long after it was prepared. Does no I/O, and is known after a create.
      */
     default Duration deletesExpireAfter() {
         return Duration.ZERO;
@@ -244,9 +237,6 @@ public interface Store {
     default List<String> listHidden(String prefix) {
         return List.of();
     }
-
-    /** In a versioned bucket, deletes the empty objects by which other programs mark this folder. Its files stay. */
-    default void deleteMarkersOf(String folder) {}
 
     /** The same store, with names relative to {@code folder}. Does no I/O. */
     default Store under(String folder) {

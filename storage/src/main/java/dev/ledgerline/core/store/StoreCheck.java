@@ -22,9 +22,6 @@ public final class StoreCheck {
     private static final int RACERS = 8;
     private static final int MOST_RACES = 4;
 
-    /** Such an object may be uploaded in parts, as fences then are. */
-    private static final int LARGER_BYTES = Store.ONE_WRITE_BYTES + 1;
-
     /** No further race begins after this. */
     private static final Duration RACING_TIME = Duration.ofMillis(400);
 
@@ -61,19 +58,15 @@ public final class StoreCheck {
         List<String> names = new CopyOnWriteArrayList<>();
         try {
             String first = newName(names);
+            require(store.read(first) == null, "it returned an object that was never written");
+            require(create(first, 1), "it refused to create a new object");
+            require(!create(first, 2), "it created the same object twice");
             if (store.isRemote()) {
-                SideBySide.run(platform, List.of(() -> createTwice(first), () -> store.tryOut(newName(names))));
-                SideBySide.run(
-                        platform,
-                        List.of(
-                                () -> requireKept(first),
-                                () -> raceForAWhile(names, 1),
-                                () -> raceForAWhile(names, LARGER_BYTES)));
+                SideBySide.run(platform, List.of(() -> requireKept(first), () -> raceForAWhile(names)));
             } else {
-                createTwice(first);
                 requireKept(first);
                 // Each create in a directory waits for the disk, and the kernel decides the race.
-                race(newName(names), 1);
+                race(newName(names));
             }
         } catch (RuntimeException failure) {
             deleteAfter(failure, names);
@@ -82,35 +75,31 @@ public final class StoreCheck {
         store.delete(names);
     }
 
-    private void createTwice(String name) {
-        require(store.read(name) == null, "it returned an object that was never written");
-        require(store.create(name, ByteBuffer.wrap(contentOf(1, 1))), "it refused to create a new object");
-        require(!store.create(name, ByteBuffer.wrap(contentOf(2, 1))), "it created the same object twice");
-    }
-
     private String newName(List<String> names) {
         String name = ".ledgerline-check-" + Long.toHexString(platform.randomLong());
         names.add(name);
         return name;
     }
 
-    private void raceForAWhile(List<String> names, int bytes) {
+    private void raceForAWhile(List<String> names) {
         long startNanos = platform.nanoTime();
         for (int race = 0; race < MOST_RACES && platform.nanoTime() - startNanos < RACING_TIME.toNanos(); race++) {
-            race(newName(names), bytes);
+            race(newName(names));
         }
     }
 
     private void requireKept(String name) {
         if (store.isRemote()) {
-            require(!store.create(name, ByteBuffer.allocate(LARGER_BYTES)), "it let a larger object replace the first");
+            require(
+                    !store.create(name, ByteBuffer.allocate(Store.ONE_WRITE_BYTES + 1)),
+                    "it let a larger object replace the first");
         }
-        require(holds(name, contentOf(1, 1)), "it did not return what was written first");
+        require(holds(name, 1), "it did not return what was written first");
         require(store.list(name, "", 1).contains(name), "it did not list an object just written");
     }
 
     /** A racer that fails says nothing: some servers hang up on the losers. */
-    private void race(String name, int bytes) {
+    private void race(String name) {
         Queue<Integer> winners = new ConcurrentLinkedQueue<>();
         Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
         Semaphore ready = new Semaphore(0);
@@ -121,8 +110,7 @@ public final class StoreCheck {
             platform.start(() -> {
                 try {
                     ready.release();
-                    if (platform.acquire(go, LONGEST_RACE)
-                            && store.create(name, ByteBuffer.wrap(contentOf(racer, bytes)))) {
+                    if (platform.acquire(go, LONGEST_RACE) && create(name, racer)) {
                         winners.add(racer);
                     }
                 } catch (RuntimeException failure) {
@@ -140,7 +128,7 @@ public final class StoreCheck {
             throw failures.element();
         }
         require(!winners.isEmpty(), "it refused all racing creates of a new object");
-        require(holds(name, contentOf(winners.element(), bytes)), "it did not return what the winner of a race wrote");
+        require(holds(name, winners.element()), "it did not return what the winner of a race wrote");
     }
 
     private void awaitAll(Semaphore racers) {
@@ -151,14 +139,12 @@ public final class StoreCheck {
         }
     }
 
-    private static byte[] contentOf(int writer, int bytes) {
-        byte[] content = new byte[bytes];
-        Arrays.fill(content, (byte) writer);
-        return content;
+    private boolean create(String name, int content) {
+        return store.create(name, ByteBuffer.wrap(new byte[] {(byte) content}));
     }
 
-    private boolean holds(String name, byte[] content) {
-        return Arrays.equals(store.read(name), content);
+    private boolean holds(String name, int content) {
+        return Arrays.equals(store.read(name), new byte[] {(byte) content});
     }
 
     private void deleteAfter(RuntimeException failure, List<String> names) {
@@ -173,7 +159,7 @@ public final class StoreCheck {
         if (!held) {
             throw LedgerlineException.badRequest(("The store %s does not honour create-if-absent: %s. Commits could be"
                             + " lost on it. Use a directory with hard links, or an S3 server with conditional writes"
-                            + " (If-None-Match). MinIO must have only one pool.")
+                            + " (If-None-Match).")
                     .formatted(store.location(), problem));
         }
     }

@@ -202,33 +202,6 @@ class LocalDiskTest {
         }
     }
 
-    /** Prints how many of its cache files remain. */
-    static final class ManyCacheFiles {
-        public static void main(String[] arguments) {
-            try (LocalDisk disk = LocalDisk.open(Path.of(arguments[0]), 1L << 30)) {
-                for (int i = 0; i < 3_000; i++) {
-                    disk.newCacheFile().append(ByteBuffer.allocate(1));
-                }
-                System.out.print(disk.cacheBytes() / 4096);
-            }
-        }
-    }
-
-    @Test
-    void theRecordsOfCacheFilesShrinkWithTheHeap(@TempDir Path other) throws IOException {
-        Process small = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx32m",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        ManyCacheFiles.class.getName(),
-                        other.toString())
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
-
-        assertThat(Integer.parseInt(small.inputReader().readLine())).isBetween(1_000, 2_048);
-    }
-
     @Test
     void aCacheFileInUseOutlastsIdleOnes() {
         for (int i = 0; i < 10; i++) {

@@ -16,7 +16,6 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One process's view of a store that fails on cue. Every call passes through {@linkplain StoreStep steps}, and a fault
@@ -64,7 +63,6 @@ public final class FaultyStore implements Store {
     public record Copy(StoreStep request, Runnable landing) {}
 
     private final Disk disk;
-    private volatile boolean datesListings;
     private final int powerCutsAtStart;
     private final List<Consumer<StoreStep>> hooks = new CopyOnWriteArrayList<>();
     private volatile Predicate<StoreStep> isDoubled = step -> false;
@@ -221,13 +219,6 @@ public final class FaultyStore implements Store {
     public boolean isDurable(String name) {
         synchronized (disk) {
             return disk.objects.size(name) >= 0 && !disk.unsynced.contains(name);
-        }
-    }
-
-    /** Equal to an earlier one only if no object has changed or become durable since. */
-    public List<Long> fingerprint() {
-        synchronized (disk) {
-            return List.of(disk.objects.changes(), (long) disk.unsynced.size());
         }
     }
 
@@ -418,21 +409,6 @@ public final class FaultyStore implements Store {
                     ? OptionalLong.empty()
                     : disk.dates.getOrDefault(name, OptionalLong.empty());
         }
-    }
-
-    /** From now on this process's listings tell dates and sizes, as a bucket's do. */
-    public void dateListings() {
-        datesListings = true;
-    }
-
-    @Override
-    public @Nullable List<Dated> listDated(String prefix, String startAfter, int limit) {
-        return !datesListings
-                ? null
-                : list(prefix, startAfter, limit).stream()
-                        .map(name -> new Dated(
-                                name, OptionalLong.of(0), null, objects().size(name)))
-                        .toList();
     }
 
     /** Dates every object anew, as copying the store does. */

@@ -7,17 +7,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 
 /** A faultless store on the heap, whose objects a test can damage. Wrap it in a {@link FaultyStore} for the rest. */
 public final class MemoryStore implements Store {
     private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>(Names.ORDER);
-    private final AtomicLong changes = new AtomicLong();
 
     @Override
     public boolean create(String name, ByteBuffer... content) {
-        changes.incrementAndGet();
         return objects.putIfAbsent(Names.checked(name), join(content)) == null;
     }
 
@@ -68,7 +65,6 @@ public final class MemoryStore implements Store {
 
     @Override
     public boolean delete(List<String> names) {
-        changes.incrementAndGet();
         names.forEach(name -> objects.remove(Names.checked(name)));
         return true;
     }
@@ -88,18 +84,12 @@ public final class MemoryStore implements Store {
         return List.copyOf(objects.keySet());
     }
 
-    /** Grows with every call that may have changed an object. */
-    long changes() {
-        return changes.get();
-    }
-
     public long totalBytes() {
         return objects.values().stream().mapToLong(content -> content.length).sum();
     }
 
     /** Replaces an object's bytes with what {@code damage} makes of a copy of them. */
     public void damage(String name, UnaryOperator<byte[]> damage) {
-        changes.incrementAndGet();
         objects.put(name, damage.apply(objects.get(name).clone()));
     }
 

@@ -59,21 +59,6 @@ class StoreCheckTest {
         assertThatThrownBy(checked(careless)::checkIfWritable).hasMessageContaining("let a larger object replace");
     }
 
-    /** As MinIO with several pools can, each of which tests the condition for itself. */
-    @Test
-    void soIsOneThatLetsTwoRacingUploadsInPartsWin() {
-        faulty.moveFarAway();
-        Store pooled = new ForwardingStore(faulty) {
-            @Override
-            public boolean create(String name, ByteBuffer... content) {
-                int bytes = content[0].remaining();
-                return super.create(name, content) || (bytes > ONE_WRITE_BYTES && size(name) == bytes);
-            }
-        };
-
-        assertThatThrownBy(checked(pooled)::checkIfWritable).hasMessageContaining("racing creates");
-    }
-
     @Test
     void aFullStoreOpensAndIsCheckedOnceItHasRoom() {
         faulty.onEveryStep(step -> {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ledgerline.api.At;
-import dev.ledgerline.api.KnownBug;
 import dev.ledgerline.api.TableChange;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
@@ -19,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Expressions;
@@ -32,7 +30,6 @@ import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** Spark, Flink and Iceberg's own reader plan from real manifests, and agree with {@code ledgerline query} or fail. */
@@ -41,7 +38,7 @@ class ManifestsTest extends StockSpark {
 
     @BeforeAll
     static void fill() throws IOException {
-        for (String name : List.of("plain", "mapped", "named")) {
+        for (String name : List.of("plain", "mapped")) {
             String catalog = "spark.sql.catalog." + name;
             spark.conf().set(catalog, "org.apache.iceberg.spark.SparkCatalog");
             spark.conf().set(catalog + ".type", "rest");
@@ -50,7 +47,6 @@ class ManifestsTest extends StockSpark {
             spark.conf().set(catalog + ".cache-enabled", false);
         }
         spark.conf().set("spark.sql.catalog.mapped.header.Ledgerline-Name-Mapping", true);
-        spark.conf().set("spark.sql.catalog.named.header.Ledgerline-Engine", "spark");
         spark.sql("USE plain.default");
         for (int first = 0; first < 60; first += 20) {
             Path batch = batch(first, first + 20);
@@ -174,96 +170,6 @@ class ManifestsTest extends StockSpark {
                 .trigger(Trigger.AvailableNow())
                 .start();
         assertThatThrownBy(stream::awaitTermination).hasStackTraceContaining("shows-no-history");
-    }
-
-    @Test
-    void noTimeAndNoShownSnapshotStartsAReaderOfChanges() throws Exception {
-        create("timed", "id");
-        append("timed", parquet("SELECT 1L AS id"));
-        Table table = load("timed");
-        long millis = table.currentSnapshot().timestampMillis();
-
-        for (Map<String, String> range : List.of(
-                Map.of("start-timestamp", "" + (millis - 1)),
-                Map.of("start-timestamp", "" + (millis - 9), "end-timestamp", "" + (millis - 1)),
-                Map.of("start-timestamp", "1", "end-timestamp", "" + (millis + 1)))) {
-            assertThatThrownBy(() -> changes("timed", range), "%s", range)
-                    .hasStackTraceContaining("Cannot find snapshot older than");
-        }
-        for (Snapshot snapshot : table.snapshots()) {
-            assertThatThrownBy(() -> changes("timed", Map.of("start-snapshot-id", "" + snapshot.parentId())))
-                    .hasStackTraceContaining("Delete files are currently not supported");
-        }
-        StreamingQuery stream = spark.readStream()
-                .option("stream-from-timestamp", millis - 1)
-                .table("timed")
-                .writeStream()
-                .format("noop")
-                .option("checkpointLocation", folder.resolve("timed-checkpoint").toString())
-                .trigger(Trigger.AvailableNow())
-                .start();
-        assertThatThrownBy(stream::awaitTermination).hasStackTraceContaining("shows-no-history");
-    }
-
-    @Test
-    @KnownBug(value = "readers-of-changes-through-manifests-were-silent", failsWith = "Expecting code to raise")
-    void norDoesAnEndAloneGiveAnEmptyChangelog() throws Exception {
-        create("ended", "id");
-        append("ended", parquet("SELECT 1L AS id"));
-        long first = load("ended").currentSnapshot().timestampMillis();
-        append("ended", parquet("SELECT 2L AS id"));
-
-        assertThatThrownBy(() -> changes("ended", Map.of("end-timestamp", "" + first)));
-    }
-
-    private static void changes(String table, Map<String, String> range) {
-        spark.read()
-                .options(range)
-                .table("mapped.default." + table + ".changes")
-                .collectAsList();
-    }
-
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            value = {
-                "numbers | array(id, id + 1)",
-                "structs | array(named_struct('a', id, 'b', id))",
-                "nested | named_struct('inner', map('k', array(id, id + 1)))"
-            })
-    void listsOfTwoLevelsAreRefused(String table, String value) throws IOException {
-        String select = "SELECT id, " + value + " AS held FROM range(2)";
-        append(table, parquet(select));
-        spark.conf().set("spark.sql.parquet.writeLegacyFormat", true);
-        try {
-            commit(table, select, "");
-        } finally {
-            spark.conf().unset("spark.sql.parquet.writeLegacyFormat");
-        }
-
-        assertThatThrownBy(() -> fromSpark("SELECT held FROM named.default." + table))
-                .hasStackTraceContaining("older-form-of-two-levels");
-        assertThatThrownBy(() -> fromSpark("SELECT held FROM ledger.default." + table))
-                .hasStackTraceContaining("older form of two levels");
-        assertThat(fromSpark("SELECT id FROM ledger.default." + table)).hasSize(4);
-    }
-
-    @Test
-    void aBloomFilterOfANarrowerNumberIsGivenOnlyToSpark() throws IOException {
-        create("bloomed", "id");
-        spark.conf().set("parquet.bloom.filter.enabled", true);
-        spark.conf().set("parquet.enable.dictionary", false);
-        try {
-            commit("bloomed", "SELECT int(id) AS id FROM range(5)", "");
-        } finally {
-            spark.conf().unset("parquet.bloom.filter.enabled");
-            spark.conf().unset("parquet.enable.dictionary");
-        }
-
-        assertThatThrownBy(() -> fromSpark("SELECT id FROM mapped.default.bloomed WHERE id = 3"))
-                .hasStackTraceContaining("has-a-Bloom-filter");
-        assertThat(fromSpark("SELECT id FROM named.default.bloomed WHERE id = 3"))
-                .containsExactly("[3]");
     }
 
     @Test

@@ -12,7 +12,6 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,6 @@ final class Relay implements AutoCloseable {
     private final AtomicReference<@Nullable Runnable> beforeCommit = new AtomicReference<>();
     private final AtomicReference<@Nullable Runnable> afterCommit = new AtomicReference<>();
     private volatile boolean cutsCommits;
-    private volatile boolean passesCookies;
 
     Relay(String target) throws IOException {
         this.target = target;
@@ -51,10 +49,6 @@ final class Relay implements AutoCloseable {
         cutsCommits = true;
     }
 
-    void passCookies() {
-        passesCookies = true;
-    }
-
     private void pass(HttpExchange exchange) throws IOException {
         try (exchange) {
             String method = exchange.getRequestMethod();
@@ -66,11 +60,6 @@ final class Relay implements AutoCloseable {
                     .method(
                             method,
                             BodyPublishers.ofByteArray(body, 0, body.length / (isCommit && cutsCommits ? 2 : 1)));
-            if (passesCookies) {
-                exchange.getRequestHeaders()
-                        .getOrDefault("Cookie", List.of())
-                        .forEach(cookies -> request.header("Cookie", cookies));
-            }
             Runnable first = isCommit ? beforeCommit.getAndSet(null) : null;
             if (first != null) {
                 first.run();
@@ -83,10 +72,6 @@ final class Relay implements AutoCloseable {
                 exchange.getResponseHeaders().add("Retry-After", "1");
                 exchange.sendResponseHeaders(503, -1);
             } else {
-                if (passesCookies) {
-                    reply.headers().allValues("Set-Cookie").forEach(cookie -> exchange.getResponseHeaders()
-                            .add("Set-Cookie", cookie));
-                }
                 exchange.sendResponseHeaders(reply.statusCode(), reply.body().length == 0 ? -1 : reply.body().length);
                 exchange.getResponseBody().write(reply.body());
             }

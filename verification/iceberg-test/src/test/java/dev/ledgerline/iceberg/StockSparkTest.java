@@ -264,12 +264,10 @@ class StockSparkTest extends StockSpark {
         append("cured", parquet("SELECT 1L AS a, 2L AS b"));
         Path file = commitDirectly("cured", "a=2 b=1");
 
-        assertThat(rows.replace("cured", List.of(file, file), AppendOptions.DEFAULTS)
-                        .version())
-                .isEqualTo(3);
+        append("cured", file);
+        client.table("cured")
+                .commit(Actions.of(List.of(), List.of(file.getFileName().toString())));
 
-        assertThatThrownBy(() -> rows.replace("cured", List.of(file), AppendOptions.DEFAULTS))
-                .hasMessageContaining("is no live file");
         assertThat(same("SELECT * FROM cured")).containsExactly("[1, 2]", "[10, 20]");
     }
 

@@ -12,9 +12,4 @@ public record Member(long id, String address, boolean isAlive, Report report) {
     public boolean isReady() {
         return isAlive && report.isReady();
     }
-
-    /** Whether it has just said that it misses that address. */
-    boolean misses(String other) {
-        return isAlive && report.missed() != null && report.missed().contains(other);
-    }
 }

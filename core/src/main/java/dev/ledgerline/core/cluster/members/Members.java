@@ -10,13 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,11 +43,6 @@ public final class Members {
     public interface Line {
         /** Does not block. Completes within the {@link #PATIENCE}; exceptionally or empty if there is no answer. */
         CompletableFuture<Optional<Report>> greet(String address, long asked, long asker);
-
-        /** How long the peer has been silent, as a share of what is too long for it. Asks nothing. */
-        default double suspicion(String address) {
-            return 0;
-        }
     }
 
     /** An entry of the roster, whose process may be dead, or serve a copy of the store. */
@@ -87,8 +79,6 @@ public final class Members {
     private final Supplier<String> address;
     private final Line line;
     private final ReplyTimes replyTimes;
-    private final LifeSigns signs;
-    private final Majority majority;
 
     /** Kept when their entries vanish, as in a store that is set back. */
     private final Map<Long, Other> others = new ConcurrentSkipListMap<>();
@@ -114,8 +104,6 @@ public final class Members {
         this.address = address;
         this.line = line;
         this.replyTimes = new ReplyTimes(platform);
-        this.signs = new LifeSigns(root, platform);
-        this.majority = new Majority(this, signs, platform);
     }
 
     public long id() {
@@ -123,23 +111,7 @@ public final class Members {
     }
 
     public Member self() {
-        return new Member(id, address.get(), true, new Report(isReady, isWarm, diskUse, slow, List.copyOf(missed())));
-    }
-
-    public Majority majority() {
-        return majority;
-    }
-
-    boolean misses(String other) {
-        return line.suspicion(other) >= 1;
-    }
-
-    /** The addresses of all that are listed and silent, whether or not they have ever answered. */
-    Set<String> missed() {
-        return others.values().stream()
-                .map(other -> other.listed.address)
-                .filter(this::misses)
-                .collect(Collectors.toCollection(TreeSet::new));
+        return new Member(id, address.get(), true, new Report(isReady, isWarm, diskUse, slow));
     }
 
     /** The others learn it with their next greeting. */
@@ -322,14 +294,12 @@ public final class Members {
         all = null;
     }
 
-    /** For background work: renews this process's report and its signs of life, keeps it listed, finds others, and strikes off those that are long silent. One thread at a time. */
+    /** For background work: renews this process's report, keeps it listed, finds others, and strikes off those that are long silent. */
     public void tend() {
         note(diskGauge.get());
-        String self = address.get();
-        signs.tend(self, missed(), majority.reached().stream().anyMatch(other -> other.misses(self)));
         Long listed = listedNanos;
         long nowNanos = platform.nanoTime();
-        if (self.isEmpty() || (listed != null && nowNanos - listed < LIST_EVERY.toNanos())) {
+        if (address.get().isEmpty() || (listed != null && nowNanos - listed < LIST_EVERY.toNanos())) {
             return;
         }
         try {
@@ -337,7 +307,7 @@ public final class Members {
                 join();
             }
             for (Other other : others.values()) {
-                if (isLongSilent(other, nowNanos) && !signs.isAlive(other.listed.address)) {
+                if (isLongSilent(other, nowNanos)) {
                     roster.remove(other.listed.id);
                     forget(other);
                 }

@@ -8,14 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isWarm whether it could carry the load of a newcomer that is not ready yet
  * @param slow the members that answer it much later than the rest. Release 0.4.0 does not say
- * @param missed the addresses that have fallen silent for it. Release 0.5.0 does not say
  */
 public record Report(
         boolean isReady,
         boolean isWarm,
         DiskUse disk,
-        @Nullable List<Long> slow,
-        @Nullable List<String> missed) {
+        @Nullable List<Long> slow) {
     boolean findsSlow(long member) {
         return slow != null && slow.contains(member);
     }

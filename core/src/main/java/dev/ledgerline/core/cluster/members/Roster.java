@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored list of coordinators: each one's address, under its process's random number. */
 final class Roster {
-    static final String FOLDER = Catalog.FOLDER + "_coordinators/";
+    private static final String FOLDER = Catalog.FOLDER + "_coordinators/";
     private static final Pattern NAME = Pattern.compile(FOLDER + "[0-9a-f]{16}");
     private static final int MOST_ENTRIES = 512;
 

@@ -70,9 +70,7 @@ public final class HistoryDates {
     /** The date of the version of {@code state}. In a sound term, only the first call reads anything. */
     public static long of(Storage storage, Versions versions, TableState head, TableState state) {
         Entry.Fence sequencer = state.sequencer();
-        if (state.version() == 0) {
-            return versions.creationMillis(state.createdSlot(), state.timeMillis());
-        } else if (sequencer == null || !versions.clock().clocksAgree()) {
+        if (state.version() == 0 || sequencer == null || !versions.clock().clocksAgree()) {
             return state.timeMillis();
         }
         return new HistoryDates(storage, versions, head).dateOf(state, sequencer.term());

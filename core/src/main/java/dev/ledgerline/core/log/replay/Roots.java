@@ -77,21 +77,6 @@ public final class Roots {
         if (state.upkeep().hasDiverged()) {
             throw new IllegalArgumentException("a root must have the log's layout");
         }
-        return publish(state);
-    }
-
-    /**
-     * Publishes a state with runs of its own, from before the last repair of {@code head}. Only there may a root differ from the
-     * log's layout, since cleanup takes no such root for its floor.
-     */
-    public void writeBeforeRepair(TableState state, TableState head) {
-        if (state.slot() >= head.upkeep().repairedSlot()) {
-            throw new IllegalArgumentException("a root after the last repair must have the log's layout");
-        }
-        publish(state.withUpkeep(state.upkeep().divergedAt(state.slot())));
-    }
-
-    private TableState publish(TableState state) {
         TableState root = state.withUpkeep(state.upkeep().checkpointed(state.version(), state.slot()));
         // One that is held up after this check is not served either, since loading makes the same.
         SlotId last = new SlotId(state.slot(), state.stamp());

@@ -17,31 +17,20 @@ public record StoreDates(Store logFolder, RetentionClock clock) {
     public static final long RESOLUTION_MILLIS = 1000;
 
     /**
-     * The later of a slot's own date and the store's. A slot counts once it or its copy has landed, and likewise those that
-     * were in flight before it. A date after {@code nowMillis} is wrong, and passed over.
+     * The later of a slot's own date and the store's. A slot counts only once those that were in flight before it have landed
+     * too, so one that is still awaited is dated now. A date after {@code nowMillis} is wrong, and passed over.
      */
     long of(Log log, Slot slot, long nowMillis) {
+        if (LongStream.rangeClosed(slot.lastConfirmed() + 1, slot.number()).anyMatch(log::hasStandIn)) {
+            return Math.max(nowMillis, slot.timeMillis());
+        }
         long storedMillis = LongStream.rangeClosed(slot.lastConfirmed() + 1, slot.number())
-                .flatMap(number -> arrival(log, number, slot.timeMillis() + RESOLUTION_MILLIS).stream())
+                .flatMap(number -> logFolder.storedMillis(log.nameOf(number)).stream())
                 .filter(millis -> millis <= nowMillis + 2 * RESOLUTION_MILLIS)
                 .max()
                 .orElse(Long.MIN_VALUE);
         boolean isLate = storedMillis > slot.timeMillis() + RESOLUTION_MILLIS && reachBackTo(slot.timeMillis());
         return isLate ? storedMillis : slot.timeMillis();
-    }
-
-    /** When the store first had a slot or its copy. The copy is looked for only if the slot was not there by {@code dueMillis}. */
-    private OptionalLong arrival(Log log, long number, long dueMillis) {
-        String name = log.nameOf(number);
-        if (!log.hasStandIn(number)) {
-            OptionalLong stored = logFolder.storedMillis(name);
-            if (stored.orElse(dueMillis) <= dueMillis) {
-                return stored;
-            }
-        }
-        // If the copy has gone without a note, the slot is stored by then.
-        LongStream copied = log.copiedMillis(number);
-        return LongStream.concat(copied, logFolder.storedMillis(name).stream()).min();
     }
 
     /** The store's date of a slot, if that is clearly earlier than its own. */

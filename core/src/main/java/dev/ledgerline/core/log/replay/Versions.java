@@ -223,35 +223,9 @@ public final class Versions {
             }
             return byStore;
         }
-        if (kept(head).firstSlot() > head.createdSlot()) {
-            throw gone("The table as of " + time, head);
-        }
-        LongPredicate hadCome = number -> {
-            Slot slot = number == 0 ? log.require(head.createdSlot()) : slotOf(head, number);
-            return dates.beforeOwnDate(log, slot.number(), slot.timeMillis()).stream()
-                    .anyMatch(millis -> millis <= bounded.toEpochMilli());
-        };
-        if (!hadCome.test(0)) {
-            throw LedgerlineException.notFound("The table did not exist at " + time + ".");
-        } else if (!isYetToCome(log.require(head.createdSlot()).timeMillis())) {
-            throw LedgerlineException.busy(
-                    ("As of %s, the table did not exist by the log's dates, but did by the store's."
-                                    + " One of their clocks was wrong when it was created. Read by version.")
-                            .formatted(time));
-        }
-        return lastWhere(0, head.version(), 1, hadCome);
-    }
-
-    /** Nothing comes before a creation to tell a fast date from a slow store, but that both clocks have yet to reach it. */
-    private boolean isYetToCome(long createdMillis) {
-        return clock.clocksAgree() && createdMillis > clock.latestMillis() + RetentionClock.AGREEMENT_MILLIS;
-    }
-
-    /** The date to show for version 0. Only one that is yet to come takes a request. */
-    public long creationMillis(long slot, long loggedMillis) {
-        return isYetToCome(loggedMillis)
-                ? dates.beforeOwnDate(log, slot, loggedMillis).orElse(loggedMillis)
-                : loggedMillis;
+        throw kept(head).firstSlot() > head.createdSlot()
+                ? gone("The table as of " + time, head)
+                : LedgerlineException.notFound("The table did not exist at " + time + ".");
     }
 
     /** A fast clock dates its commit, and all that follow until that date, too late. The store tells when they really came. */
@@ -273,11 +247,7 @@ public final class Versions {
                 .filter(millis -> {
                     long latestMillis = millis + RetentionClock.AGREEMENT_MILLIS;
                     long found = newestAt(head, latestMillis);
-                    return found < 0
-                            ? kept(head).firstSlot() <= head.createdSlot()
-                                    && isYetToCome(
-                                            log.require(head.createdSlot()).timeMillis())
-                            : found < head.version() && cameBetween(head, found + 1, found, latestMillis);
+                    return found >= 0 && found < head.version() && cameBetween(head, found + 1, found, latestMillis);
                 })
                 .findAny();
     }

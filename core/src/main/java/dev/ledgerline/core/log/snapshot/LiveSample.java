@@ -1,6 +1,5 @@
 package dev.ledgerline.core.log.snapshot;
 
-import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.MaskedRun;
@@ -9,12 +8,16 @@ import dev.ledgerline.core.store.Store;
 import dev.ledgerline.core.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Picks a few live entries, evenly spread. */
 public final class LiveSample {
+    /** So many of a table's tell whether it has its files. */
+    public static final int USUAL_FILES = 15;
+
     /** Two marks and the footer's length. */
-    public static final int LEAST_PARQUET_BYTES = 12;
+    private static final int LEAST_PARQUET_BYTES = 12;
 
     /**
      * An entry.
@@ -23,25 +26,28 @@ public final class LiveSample {
      */
     public record File(String path, long size, boolean isImported) {
         /**
-         * False too for a stand-in, which is too small for Parquet and not what its entry states. True if this process may not
-         * look.
+         * False too for a stand-in, which is too small for Parquet and not what its entry states, and if the store takes no such
+         * name, or does not let coordinators see data files.
          */
-        public boolean mayBeIn(Store folder) {
+        public boolean isIn(Supplier<Store> folder) {
             try {
-                long bytes = folder.size(path);
-                return bytes == size || bytes >= LEAST_PARQUET_BYTES;
+                long bytes = folder.get().size(path);
+                return bytes > 0 && (bytes == size || !isPlaceholder(bytes));
             } catch (LedgerlineException e) {
-                if (e.code() == ErrorCode.FORBIDDEN || (e instanceof StoreException failure && failure.isDenied())) {
-                    return true;
-                } else if (e.code().status() >= 500) {
-                    throw e;
+                if (e.code().status() < 500 || (e instanceof StoreException failure && failure.isDenied())) {
+                    return false;
                 }
-                return false;
+                throw e;
             }
         }
     }
 
     private LiveSample() {}
+
+    /** Whether an entry of this size is too small for Parquet, and so has no rows to lose. */
+    public static boolean isPlaceholder(long size) {
+        return size < LEAST_PARQUET_BYTES;
+    }
 
     /** Up to {@code count} of the table's. Each run gives its share. */
     public static List<File> of(Storage storage, Snapshot files, int count) {
@@ -58,7 +64,8 @@ public final class LiveSample {
         return sample;
     }
 
-    private static List<File> of(MaskedRun run, int count) {
+    /** Up to {@code count} of the run's. */
+    public static List<File> of(MaskedRun run, int count) {
         RoaringBitmap live = RoaringBitmap.bitmapOfRange(0, run.run().rows());
         run.dead().removeFrom(live);
         long rows = live.getLongCardinality();

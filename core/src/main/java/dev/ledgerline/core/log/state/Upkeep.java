@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param damaged objects that no replay should use
  * @param pins the versions that are being copied
  * @param adopted the columns that are indexed because plans use them
- * @param divergedSlot after which this process's layout is not the log's, having avoided damage; null in every root that can be the floor
+ * @param divergedSlot after which this process's layout is not the log's, having avoided damage; null in every root
  * @param tags the named versions
  * @param erasedVersion that of the last {@link Entry.Erased}, or 0
  */

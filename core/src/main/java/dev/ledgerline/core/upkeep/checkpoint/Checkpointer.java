@@ -278,7 +278,10 @@ public final class Checkpointer {
                     draft -> !draft.isCheckpointDue());
         } else if (hasFoldedDueVersion(head) || !pipeline.writeDue()) {
             // Commits need only a later root.
-            writeNewest();
+            TableState newest = table.head().peek();
+            if (pipeline.write(newest)) {
+                skipped.passedOverBy(newest);
+            }
         }
     }
 
@@ -307,13 +310,6 @@ public final class Checkpointer {
             throw LedgerlineException.busy("Cleanup overtook the repair of " + table.name() + ". Try again.");
         }
         LOG.info("Repaired {}", table.name());
-        writeNewest();
-    }
-
-    private void writeNewest() {
-        TableState newest = table.head().peek();
-        if (pipeline.write(newest)) {
-            skipped.passedOverBy(newest);
-        }
+        pipeline.write(table.head().peek());
     }
 }

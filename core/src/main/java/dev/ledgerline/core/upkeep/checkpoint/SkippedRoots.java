@@ -2,7 +2,6 @@ package dev.ledgerline.core.upkeep.checkpoint;
 
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.replay.Relayout;
 import dev.ledgerline.core.log.replay.RootName;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.RunRef;
@@ -21,9 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes the roots that a later checkpoint has passed over. Their tails have been folded since, as of later versions, so
- * each keeps its tail inline, unless a repair has followed it. No commit waits for them. Each term looks for those that an earlier
- * one still owed, so a root that can never be written is tried again and again, and such a try must leave nothing in the store.
- * Thread-safe.
+ * each keeps its tail inline. No commit waits for them. Each term looks for those that an earlier one still owed, so a root
+ * that can never be written is tried again and again, and a try must leave nothing in the store. Thread-safe.
  */
 final class SkippedRoots {
     private static final Logger LOG = LoggerFactory.getLogger(SkippedRoots.class);
@@ -45,9 +43,6 @@ final class SkippedRoots {
     private final AtomicBoolean isWriting = new AtomicBoolean();
     private volatile Entry.@Nullable Fence lookedInTerm;
     private volatile long notBeforeNanos;
-
-    /** Kept until its root is written, so that a failed write costs no second fold. */
-    private volatile @Nullable TableState folded;
 
     /** The regular checkpoints from {@code first} and before {@code end}, none of which has a root. */
     private record Gap(long first, long end) {}
@@ -147,10 +142,7 @@ final class SkippedRoots {
     private boolean tryWrite(long version, TableState head) {
         try {
             TableState state = table.history().unfoldedAt(head, version);
-            if (state != null && state.slot() < head.upkeep().repairedSlot()) {
-                writeFolded(state, head);
-                return true;
-            } else if (state == null || !mayBeRoot(state, head)) {
+            if (state == null || !mayBeRoot(state, head)) {
                 return false;
             }
             table.roots().write(state);
@@ -159,17 +151,6 @@ final class SkippedRoots {
             LOG.warn("{} Passing over a checkpoint of {}.", e.detail(), table.name());
             return false;
         }
-    }
-
-    /** The next of its gap is replayed from this one, so each commit is folded once. */
-    private void writeFolded(TableState state, TableState head) {
-        TableState root = folded;
-        if (root == null || root.version() != state.version()) {
-            root = Relayout.foldingTail(table.storage(), state, state.slot()).applyTo(state, table.storage());
-            folded = root;
-        }
-        table.roots().writeBeforeRepair(Objects.requireNonNull(root), head);
-        folded = null;
     }
 
     private boolean mayBeRoot(TableState state, TableState head) {

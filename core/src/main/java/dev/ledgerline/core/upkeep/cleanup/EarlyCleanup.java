@@ -2,8 +2,6 @@ package dev.ledgerline.core.upkeep.cleanup;
 
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.LedgerlineException;
-import dev.ledgerline.core.catalog.Placement;
-import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotCopy;
 import dev.ledgerline.core.log.SlotName;
 import dev.ledgerline.core.log.replay.Listing;
@@ -12,7 +10,6 @@ import dev.ledgerline.core.log.replay.Roots;
 import dev.ledgerline.core.log.state.TableState;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.sequence.TableLog;
-import dev.ledgerline.core.store.CorruptException;
 import dev.ledgerline.core.store.Store;
 import java.util.List;
 import java.util.Objects;
@@ -48,7 +45,6 @@ public record EarlyCleanup(TableLog table) {
             TableState root = table.roots().read(floor);
             new Sweep(table, floor.slot()).run();
             table.binding().milestoneFolder().ifPresent(folder -> folder.delete(copiesBefore(root, folder)));
-            deleteRecoveredImage();
             Optional<String> left = leftBefore(root).findFirst();
             if (left.isEmpty()) {
                 return floor;
@@ -58,14 +54,6 @@ public record EarlyCleanup(TableLog table) {
                         "Cleanup has left %s/%s, which no version needs and which may hold erased values. Delete it, and erase again."
                                 .formatted(table.storage().store().location(), left.get()));
             }
-        }
-    }
-
-    /** It has the backup's refusals with their reasons, and its small runs. */
-    private void deleteRecoveredImage() {
-        Store store = table.storage().store();
-        if (store.size(Placement.PREPARED) >= 0) {
-            store.delete(List.of(Placement.PREPARED));
         }
     }
 
@@ -87,26 +75,13 @@ public record EarlyCleanup(TableLog table) {
                 .filter(name -> name.slot() < root.slot())
                 .map(RootName::objectName);
         Stream<String> slots = Listing.of(store, SlotName.FOLDER).filter(name -> SlotName.parse(name)
-                .filter(slot -> !slot.isFence() && isBefore(slot, root) && mayHoldValues(slot))
+                .filter(slot -> !slot.isFence() && isBefore(slot, root))
                 .isPresent());
         Stream<String> objects = Listing.of(store, RunId.FOLDER).filter(name -> {
             RunId id = RunId.ofObject(name);
             return id != null && id.bornSlot() < horizon && !named.contains(id);
         });
         return Stream.of(roots, slots, objects).flatMap(names -> names);
-    }
-
-    /** In formats 1 and 2 only its content tells a fence, which stays. */
-    private boolean mayHoldValues(SlotName name) {
-        try {
-            if (!table.log().listing().isInLog(name)) {
-                return true;
-            }
-            Slot slot = table.log().readStored(name.number());
-            return slot == null || !slot.isFence();
-        } catch (CorruptException damaged) {
-            return true;
-        }
     }
 
     private static boolean isBefore(SlotName name, TableState root) {

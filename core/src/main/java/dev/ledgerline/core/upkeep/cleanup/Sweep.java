@@ -1,6 +1,5 @@
 package dev.ledgerline.core.upkeep.cleanup;
 
-import dev.ledgerline.core.log.CopyDates;
 import dev.ledgerline.core.log.Entry;
 import dev.ledgerline.core.log.Slot;
 import dev.ledgerline.core.log.SlotName;
@@ -65,11 +64,6 @@ final class Sweep {
                     }
                 });
         sweep(names, root);
-        delete(
-                Listing.of(store, CopyDates.FOLDER)
-                        .filter(name -> CopyDates.isNoteBefore(name, floorSlot))
-                        .toList(),
-                root);
     }
 
     /** A slot with a higher number may be one that came too late for an earlier term. */

@@ -13,21 +13,14 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/**
- * The half-written files and empty folders that killed processes leave in a directory. No listing of a store shows them.
- *
- * @param checksums Hadoop's, of files that are gone. A folder with nothing else counts as empty
- */
-public record Debris(List<Path> files, List<Path> checksums, List<Path> folders) {
-    private static final Pattern CHECKSUM = Pattern.compile("\\.(.+)\\.crc");
+/** The half-written files and empty folders that killed processes leave in a directory. No listing of a store shows them. */
+public record Debris(List<Path> files, List<Path> folders) {
 
     /** Those that are there now, some of which may be a living writer's. A bucket has none. */
     public static Debris in(Stream<Store> stores) {
-        Debris found = new Debris(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        Debris found = new Debris(new ArrayList<>(), new ArrayList<>());
         stores.filter(store -> !store.isRemote()).forEach(store -> found.addFrom(Path.of(store.location())));
         return found;
     }
@@ -42,9 +35,6 @@ public record Debris(List<Path> files, List<Path> checksums, List<Path> folders)
                     continue;
                 } else if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
                     addFrom(entry);
-                } else if (isStrayChecksum(name, folder)) {
-                    checksums.add(entry);
-                    continue;
                 }
                 isEmpty = false;
             }
@@ -56,19 +46,6 @@ public record Debris(List<Path> files, List<Path> checksums, List<Path> folders)
         } catch (IOException failure) {
             throw StoreException.failed("list", folder.toString(), failure);
         }
-    }
-
-    private static boolean isStrayChecksum(String name, Path folder) {
-        Matcher checksum = CHECKSUM.matcher(name);
-        return checksum.matches() && Files.notExists(folder.resolve(checksum.group(1)), LinkOption.NOFOLLOW_LINKS);
-    }
-
-    /** Their names in that store. A commit may name such a file, so {@link #remove} leaves them. */
-    List<String> checksumsIn(Store store) {
-        return checksums.stream()
-                .filter(file -> file.startsWith(store.location()))
-                .map(file -> Path.of(store.location()).relativize(file).toString())
-                .toList();
     }
 
     boolean hasFiles() {

@@ -10,9 +10,7 @@ import dev.ledgerline.core.cluster.Recovery;
 import dev.ledgerline.core.cluster.Request;
 import dev.ledgerline.core.cluster.Router;
 import dev.ledgerline.core.log.Claim;
-import dev.ledgerline.core.log.EndedCopies;
 import dev.ledgerline.core.log.Entry;
-import dev.ledgerline.core.log.replay.Listing;
 import dev.ledgerline.core.log.replay.RootName;
 import dev.ledgerline.core.log.replay.Roots;
 import dev.ledgerline.core.log.state.TableState;
@@ -162,11 +160,8 @@ public final class Erasure {
         claiming(uncommitted::discardStraySpares);
         long stagedNanos = platform.nanoTime();
         List<String> traces = uncommitted.traces();
-        List<Store> lostLogs = new EarlierTables(root, table).milestonesOfLostLogs();
-        lostLogs.forEach(folder -> EndedCopies.replaceByMilestones(folder, Listing.of(folder, "")));
-        Debris debris = Debris.in(
-                Stream.of(Stream.of(table.dataFiles()), table.binding().milestoneFolder().stream(), lostLogs.stream())
-                        .flatMap(stores -> stores));
+        Debris debris =
+                Debris.in(Stream.concat(Stream.of(table.dataFiles()), table.binding().milestoneFolder().stream()));
 
         long cleanSlot = cleanRecords(version);
         RootName floor = rewriteRuns(cleanSlot, author);
@@ -184,7 +179,6 @@ public final class Erasure {
                 () -> !debris.hasFiles() && uncommitted.stillStored(traces).isEmpty());
         uncommitted.remove(traces);
         uncommitted.removeNotesOfEndedMerges();
-        uncommitted.removeChecksums(debris.checksumsIn(table.dataFiles()));
         debris.remove(table.dataFiles());
         removeStockManifests(stagedBeforeMillis);
         new ManifestFolders(table.dataFiles()).deleteAll();

@@ -59,8 +59,6 @@ final class Orphans {
         if (!dryRun) {
             deleteHiddenNotes();
             deleteHiddenSources();
-            // pyarrow stores one after each delete.
-            dataFiles.deleteMarkersOf(NoteNames.FOLDER.replace("/", ""));
             new ManifestFolders(dataFiles).deleteExpired(table.clock().earliestMillis());
         }
         TableState state = table.current();

@@ -38,7 +38,6 @@ public final class Uncommitted {
     private static final int PATHS_PER_PAGE = 500;
 
     private static final int SPARES_PER_ROUND = 8000;
-    private static final int CHECKSUMS_PER_ROUND = 8000;
 
     private final TableLog table;
     private final Router router;
@@ -209,18 +208,6 @@ public final class Uncommitted {
             orphans.storedAmong(unknownAmong(paths)).stream().limit(1).forEach(file -> found.add(file.name()));
         });
         return found.stream().findFirst();
-    }
-
-    /** Deletes these of Hadoop's checksum files, but for those that the log knows. Each keeps a folder, and so its name. */
-    public void removeChecksums(List<String> paths) {
-        for (int from = 0; from < paths.size(); from += CHECKSUMS_PER_ROUND) {
-            orphans.takeUnclaimed(
-                    paths.subList(from, Math.min(paths.size(), from + CHECKSUMS_PER_ROUND)).stream()
-                            .filter(WriteNotes::couldBeCommitted)
-                            .collect(Collectors.toSet()),
-                    ".crc",
-                    this::delete);
-        }
     }
 
     /** They hold bounds and paths. A writer needs them only until it has committed. */

@@ -28,10 +28,6 @@ final class Alteration {
             next = next.withProperties(how.properties());
             TableProperties.requireEffective(draft.definition().properties(), how.properties());
         }
-        if (how.properties().containsKey(TableProperties.REQUIRE_FILES)) {
-            // Unsetting it gives the default.
-            next = next.requiringFiles(true);
-        }
         if (!how.comments().isEmpty()) {
             next = Comments.changing(next, how.comments());
         }

@@ -51,22 +51,18 @@ public record CommitRequest(
         if ((options.app() == null) != (options.epoch() == null)) {
             throw LedgerlineException.badRequest("Give both app and epoch, or neither.");
         }
-        requireFitFingerprint(options);
-        if (options.readVersion() == null && (options.where() != null || options.serializable())) {
-            throw LedgerlineException.badRequest(
-                    "A commit's where and isolation describe a read, so give its readVersion too.");
-        }
-        return new CommitRequest(
-                tableId, change, options, keyOf(options, platform), new Write.Handle(null), null, null);
-    }
-
-    public static void requireFitFingerprint(CommitOptions options) {
         if (options.fingerprint() != null
                 && (options.epoch() == null
                         || !FINGERPRINT.matcher(options.fingerprint()).matches())) {
             throw LedgerlineException.badRequest(
                     "A fingerprint goes with an epoch, and is 1 to 64 visible ASCII characters.");
         }
+        if (options.readVersion() == null && (options.where() != null || options.serializable())) {
+            throw LedgerlineException.badRequest(
+                    "A commit's where and isolation describe a read, so give its readVersion too.");
+        }
+        return new CommitRequest(
+                tableId, change, options, keyOf(options, platform), new Write.Handle(null), null, null);
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -105,9 +101,9 @@ public record CommitRequest(
         return new CommitRequest(tableId, change, options, key, write, sent, slot);
     }
 
-    /** The same without what only a sequencer can check. */
+    /** The same without what only a sequencer can check, and without a look for its files. */
     CommitRequest forRehearsal() {
-        return new CommitRequest(tableId, change, options, key, write, sent, null);
+        return new CommitRequest(tableId, change, options, key, write, sent, null).withFilesSeen();
     }
 
     public CommitRequest sentAs(Sent how) {

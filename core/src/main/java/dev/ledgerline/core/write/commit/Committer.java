@@ -81,7 +81,11 @@ public final class Committer {
             CommitRequest request, @Nullable ReadCheck readCheck, @Nullable Findings findings) {
         if (request.write() instanceof Write.Restore restore) {
             checkpointer.relieve(0);
-            return Pending.done(new Restore(table, gate, requiredFiles, request, restore.version()).run());
+            try {
+                return Pending.done(new Restore(table, gate, request, restore.version()).run());
+            } finally {
+                requiredFiles.forgetSample();
+            }
         }
         table.sequencer().awaitRoom();
         Attempt attempt = new Attempt(request, readCheck);
@@ -217,9 +221,7 @@ public final class Committer {
                 return;
             }
             outcome.noteNewIn(recent);
-            if (waitsForCheckpoints()) {
-                checkpointer.relieve(inlineBytes);
-            }
+            checkpointer.relieve(inlineBytes);
             preparations++;
             if (holdsAllFiles()) {
                 closeGate();
@@ -270,7 +272,7 @@ public final class Committer {
         /** Begins the look, once. */
         private RequiredFiles.Look lookForFiles(TableState state) {
             if (look == null) {
-                look = isRehearsal ? RequiredFiles.Look.NONE : requiredFiles.begin(request, state);
+                look = requiredFiles.begin(request, state);
             }
             return look;
         }
@@ -334,15 +336,9 @@ public final class Committer {
             return state;
         }
 
-        /** A new retention may be what frees a store that has no room for a checkpoint. */
-        private boolean waitsForCheckpoints() {
-            return !(request.write() instanceof Write.Alter alter
-                    && alter.alteration().retention() != null);
-        }
-
         @Override
         public boolean isPreparedFor(TableState draft) {
-            boolean quick = !(waitsForCheckpoints() && checkpointer.isBehind(draft, inlineBytes))
+            boolean quick = !checkpointer.isBehind(draft, inlineBytes)
                     && resolution.probesLeft(draft.files()) + revivals.probesLeft(draft)
                             <= Math.max(QUICK_PROBES, resolution.paths() / PATHS_PER_QUICK_PROBE)
                     && vacuumed.isPreparedFor(draft)
@@ -388,7 +384,6 @@ public final class Committer {
             }
             Long revived = revivals.countIn(draft);
             TableChange alteration = request.write().alteration();
-            RequiredFiles.Result files = lookForFiles(draft).await();
 
             Entry commit = new Entry.Commit(
                     draft.version() + 1,
@@ -400,7 +395,7 @@ public final class Committer {
                     resolution.killedIn(draft.files()),
                     request.key(),
                     options.readVersion() != null,
-                    files.settling(alteration == null ? null : Alteration.apply(alteration, draft), draft),
+                    alteration == null ? null : Alteration.apply(alteration, draft),
                     request.write().merge(),
                     epoch == null ? null : epoch.by(options.sender().token()),
                     StockAppend.makeRoomFor(epoch, draft),
@@ -413,7 +408,7 @@ public final class Committer {
                                     revived, joined.marked(), joined.restated(), emptyFiles.countIn(draft.files())),
                     request.sent(),
                     handedIn(joined.change()),
-                    draft.hasTenure() ? files.found() : null);
+                    draft.hasTenure() ? lookForFiles(draft).await().found() : null);
             if (replacements.addsHaveChecksums()) {
                 return draft.features().announcedWithChecksums(List.of(commit));
             }
@@ -460,7 +455,7 @@ public final class Committer {
             change.runs().forEach(run -> TableLog.requireFresh(draft, run.id().bornSlot()));
             requireUnused(draft);
             request.requireUndisturbing(draft);
-            Epochs.requireRoomFor(options.app(), options.sender(), draft);
+            Epochs.requireRoomFor(options.app(), draft);
             String objection = vacuumed.objectionIn(draft);
             objection = objection != null ? objection : spares.objectionIn(draft);
             if (objection != null) {

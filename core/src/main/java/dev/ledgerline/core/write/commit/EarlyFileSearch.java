@@ -23,7 +23,7 @@ public final class EarlyFileSearch {
     /** This coordinator may be cut off from the store, and the sequencer not. */
     private static final Duration PATIENCE = Duration.ofMillis(400);
 
-    /** After a search in vain, as while this coordinator is cut off, this many commits are passed on at once. */
+    /** After a search in vain, as in a table of entries alone, this many commits are passed on at once. */
     private static final int PASSED_COMMITS = 500;
 
     private final TableLog table;
@@ -46,7 +46,7 @@ public final class EarlyFileSearch {
         Semaphore ended = new Semaphore(0);
         boolean hasBegun = platform.tryStart(() -> {
             try {
-                hasAll.set(files.hasAll(request.change()));
+                hasAll.set(files.hasAll(request.change(), state));
             } catch (LedgerlineException e) {
                 LOG.debug("Leaving the files to the sequencer: {}", e.detail());
             } finally {
@@ -71,6 +71,7 @@ public final class EarlyFileSearch {
                 && request.isFor(state)
                 && !state.sequencerAddress().isEmpty()
                 && !table.head().leads(state)
+                && !state.files().isEmpty()
                 && request.change().addCount() <= FileSearch.FEW_PATHS
                 && RequiredFiles.mayNeedLook(request, state)
                 && passedCommits.getAndDecrement() <= 0;

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** The rules by which a table knows the batch that a stream sends again. */
 final class Epochs {
     static final int MAX_APPS = 10_000;
-    private static final int APPS_OF_EACH_TOKEN = 500;
 
     private Epochs() {}
 
@@ -61,23 +60,9 @@ final class Epochs {
         }
     }
 
-    /** Whichever tokens have filled the table's room for apps, each other one still has some. */
-    static void requireRoomFor(@Nullable String app, Sender sender, TableState draft) {
-        int apps = draft.epochs().size();
-        if (app == null || apps < MAX_APPS || draft.epochs().containsKey(app)) {
-            return;
-        }
-        String token = sender.token();
-        if (token == null
-                || apps >= 2 * MAX_APPS
-                || draft.epochs().values().stream()
-                                .filter(epoch -> token.equals(epoch.writer()))
-                                .count()
-                        >= APPS_OF_EACH_TOKEN) {
-            throw LedgerlineException.tooLarge(
-                    ("A table remembers the epochs of %d apps, and beyond those of %d for each"
-                                    + " token's name, up to %d in all. Nothing was written. Use an app's name again.")
-                            .formatted(MAX_APPS, APPS_OF_EACH_TOKEN, 2 * MAX_APPS));
+    static void requireRoomFor(@Nullable String app, TableState draft) {
+        if (app != null && draft.epochs().size() >= MAX_APPS && !draft.epochs().containsKey(app)) {
+            throw LedgerlineException.tooLarge("A table remembers the epochs of at most " + MAX_APPS + " apps.");
         }
     }
 }

@@ -10,17 +10,17 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.MaskedRun;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.merge.KeyMerge;
-import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.SideBySide;
 import dev.ledgerline.core.store.ListedDates;
 import dev.ledgerline.core.store.Names;
 import dev.ledgerline.core.store.Store;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,9 +34,6 @@ final class FileSearch {
 
     /** Up to here, each path gets a request and a thread of its own. */
     static final int FEW_PATHS = 32;
-
-    /** About one page of a listing. */
-    static final int SMALL_ROUND_BYTES = 128 << 10;
 
     /** Up to here, a few rounds of requests cost less than listings of a folder that may be huge. */
     private static final int UNLISTED_PATHS = 256;
@@ -57,49 +54,30 @@ final class FileSearch {
 
     private final Storage storage;
     private final Store folder;
-    private final long stride;
-    private final AtomicLong scattered = new AtomicLong();
     private final AtomicLong unlistedSearches = new AtomicLong();
 
     FileSearch(Storage storage, Store folder) {
-        this(storage, folder, 1);
-    }
-
-    private FileSearch(Storage storage, Store folder, long stride) {
         this.storage = storage;
         this.folder = folder;
-        this.stride = stride;
-    }
-
-    /** For files that have been found before. It samples those in a bucket that are too scattered for any listing. */
-    FileSearch askingForOneIn(long many) {
-        return new FileSearch(storage, folder, folder.isRemote() ? many : 1);
     }
 
     /** The path of an entry without a file, or null if each has one. Those under an imported root are passed over. */
     @Nullable
     String anyAbsent(List<MaskedRun> runs) {
-        return anyAbsent(runs, MOST_BYTES_PER_ROUND);
+        return anyAbsent(runs, size -> true);
     }
 
-    /** The same with at most so many bytes of paths in memory. */
+    /** The same among the entries that state one of {@code sizes}. */
     @Nullable
-    String anyAbsent(List<MaskedRun> runs, long mostRoundBytes) {
+    String anyAbsent(List<MaskedRun> runs, LongPredicate sizes) {
         long rows = runs.stream().mapToLong(MaskedRun::liveRows).sum();
         if (rows <= UNLISTED_PATHS) {
-            return askForEach(notInShortListing(nextPaths(new KeyMerge(runs, 0), Long.MAX_VALUE)));
+            return askForEach(notInShortListing(nextPaths(new KeyMerge(runs, 0), sizes, Long.MAX_VALUE)));
         }
-        // Thousands of requests must not take the connections of small ones.
-        return IoClass.ofBulkWork()
-                .call(() -> Optional.ofNullable(anyAbsentOfMany(runs, rows, mostRoundBytes)))
-                .orElse(null);
-    }
-
-    private @Nullable String anyAbsentOfMany(List<MaskedRun> runs, long rows, long mostRoundBytes) {
         MemoryBudget memory = storage.resources().memory();
         long readAheadBytes = PathSet.readAheadBytes(storage, runs.size());
         long roundBytes = Math.min(
-                Math.min(mostRoundBytes, memory.shareBytes(MemoryBudget.Use.COMMIT) / 8),
+                Math.min(MOST_BYTES_PER_ROUND, memory.shareBytes(MemoryBudget.Use.COMMIT) / 8),
                 rows * 4 * OVERHEAD_BYTES_PER_PATH);
         // The pages that are listed for a round take about as much as its paths.
         try (Reservation unused =
@@ -108,19 +86,19 @@ final class FileSearch {
             List<String> round;
             String absent;
             do {
-                round = nextPaths(entries, roundBytes);
+                round = nextPaths(entries, sizes, roundBytes);
                 absent = listForAll(round);
             } while (absent == null && !round.isEmpty());
             return absent;
         }
     }
 
-    private static List<String> nextPaths(KeyMerge entries, long mostBytes) {
+    private static List<String> nextPaths(KeyMerge entries, LongPredicate sizes, long mostBytes) {
         List<String> paths = new ArrayList<>();
         for (long bytes = 0; bytes < mostBytes && entries.advance(); ) {
             EntryCursor entry = entries.cursor();
             String path = entry.path();
-            if ((entry.flags() & RowBatch.EXTERNAL) == 0 && (Names.isValid(path) || path.contains(Names.TEMPORARY))) {
+            if ((entry.flags() & RowBatch.EXTERNAL) == 0 && Names.isValid(path) && sizes.test(entry.size())) {
                 paths.add(path);
                 bytes += entry.pathLength() + OVERHEAD_BYTES_PER_PATH;
             }
@@ -185,7 +163,7 @@ final class FileSearch {
     /** A store does not follow a symbolic link, but readers may. */
     private boolean isAbsent(String path) {
         try {
-            return !Names.isValid(path) || folder.size(path) < 0;
+            return folder.size(path) < 0;
         } catch (LedgerlineException e) {
             if (e.code() == ErrorCode.FORBIDDEN) {
                 return false;
@@ -207,12 +185,11 @@ final class FileSearch {
 
     /** A listing that lacks a path has not the last word, since one that goes astray would refuse a commit for good. */
     private @Nullable String listFor(List<String> group) {
-        Map<String, Optional<Store.Dated>> listed = folder.isRemote() ? ListedDates.of(group, folder) : Map.of();
-        return askForEach(group.stream()
-                .filter(path -> listed.containsKey(path)
-                        ? listed.getOrDefault(path, Optional.empty()).isEmpty()
-                        : scattered.getAndIncrement() % stride == 0)
-                .toList());
+        Set<String> listed = new HashSet<>();
+        if (folder.isRemote()) {
+            ListedDates.of(group, folder).values().forEach(found -> found.ifPresent(file -> listed.add(file.name())));
+        }
+        return askForEach(group.stream().filter(path -> !listed.contains(path)).toList());
     }
 
     /** Neighbours in one folder. */

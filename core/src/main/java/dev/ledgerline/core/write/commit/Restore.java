@@ -54,14 +54,14 @@ final class Restore implements Proposal {
     private Duration lastStep = Duration.ZERO;
     private int openSteps;
 
-    Restore(TableLog table, CommitGate gate, RequiredFiles files, CommitRequest request, long restored) {
+    Restore(TableLog table, CommitGate gate, CommitRequest request, long restored) {
         this.table = table;
         this.platform = table.storage().platform();
         this.gate = gate;
         this.request = request;
         this.restored = restored;
         this.outcome = new WriteOutcome(table, request);
-        this.lostFiles = new LostFiles(table, files);
+        this.lostFiles = new LostFiles(table, restored);
         this.lostImports = new LostImports(table);
     }
 
@@ -142,8 +142,7 @@ final class Restore implements Proposal {
                 : new LedgerlineException(
                         ErrorCode.VERSION_EXPIRED,
                         "Version " + restored + " cannot be restored: its file " + lost + " is no longer in the"
-                                + " table's folder. Nothing was written. Restore another version, or put the file back."
-                                + " A table whose files lie elsewhere needs the property requireFiles=false.");
+                                + " table's folder. Nothing was written. Restore another version, or put the file back.");
     }
 
     /** Whether the answer needs no actions: it is a repeat, or a refusal. */

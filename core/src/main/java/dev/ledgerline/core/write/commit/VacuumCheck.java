@@ -3,6 +3,8 @@ package dev.ledgerline.core.write.commit;
 import dev.ledgerline.api.Position;
 import dev.ledgerline.core.log.Claim;
 import dev.ledgerline.core.log.ForgottenPaths;
+import dev.ledgerline.core.log.snapshot.LiveRun;
+import dev.ledgerline.core.log.snapshot.LiveSample;
 import dev.ledgerline.core.log.snapshot.PathSet;
 import dev.ledgerline.core.log.snapshot.Storage;
 import dev.ledgerline.core.log.state.TableState;
@@ -11,8 +13,10 @@ import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.store.CorruptException;
+import dev.ledgerline.core.store.Names;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Keeps a commit from adding a file that vacuum may delete, or has deleted. Not thread-safe. */
+/** Keeps a commit from adding a file that vacuum may delete, or that vacuum or a replaced folder has taken. Not thread-safe. */
 final class VacuumCheck {
     private final TableLog table;
     private final List<RunRef> addRuns;
@@ -37,6 +41,7 @@ final class VacuumCheck {
     private @Nullable ForgottenPaths lookedFor;
 
     private @Nullable String objection;
+    private boolean hasCheckedFolder;
 
     /** @param adds the paths of {@code addRuns} */
     VacuumCheck(TableLog table, List<RunRef> addRuns, PathSet adds, @Nullable Position storedAfter) {
@@ -50,6 +55,10 @@ final class VacuumCheck {
     /** Why the adds cannot follow {@code state}, or null if they can. */
     @Nullable
     String objectionIn(TableState state) {
+        if (!hasCheckedFolder && adds.size() > 0) {
+            checkFolder(state);
+            hasCheckedFolder = true;
+        }
         ForgottenPaths forgotten = unanswered(state);
         if (forgotten != null) {
             lookForFiles(
@@ -87,6 +96,31 @@ final class VacuumCheck {
         return state.layout().claims().stream()
                 .filter(claim -> claim.isConcealed() && (!claim.isTombstone() || held.contains(claim)))
                 .toList();
+    }
+
+    /** These signs of a loss also bind the tables that {@link RequiredFiles} exempts, such as an empty one. */
+    private void checkFolder(TableState state) {
+        if (table.log().copyWatch().mayBeReplaced() && mayHaveFiles(state)) {
+            lookForFiles(
+                    VacuumCheck::allRows, "which has no file. The table's folder may have been replaced by a copy");
+        }
+        if (table.positions().incarnation().isEmpty()) {
+            Format1Entries old = new Format1Entries(table, state);
+            if (addRuns.stream().anyMatch(run -> !old.rowsIn(run).isEmpty()) && mayHaveFiles(state)) {
+                lookForFiles(old::rowsIn, "which has no file. An earlier release's vacuum may have deleted it");
+            }
+        }
+    }
+
+    /** False for a table of entries alone, judged by one of them. */
+    private boolean mayHaveFiles(TableState state) {
+        return state.files().runs().stream()
+                .max(Comparator.comparingInt(LiveRun::liveRows))
+                .flatMap(run ->
+                        LiveSample.of(table.storage().open(run), 1).stream().findFirst())
+                .filter(file -> !file.isImported() && Names.isValid(file.path()))
+                .map(file -> table.dataFiles().size(file.path()) >= 0)
+                .orElse(true);
     }
 
     /** Whether {@link #objectionIn} need not ask the store. */

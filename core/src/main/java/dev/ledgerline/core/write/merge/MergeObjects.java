@@ -152,12 +152,7 @@ public final class MergeObjects {
             Envelope.TASK_RESULT.create(
                     storage.store(),
                     id.objectName(RESULT + task),
-                    new TaskResult(
-                            stored,
-                            handedIn.findings(),
-                            List.copyOf(indexes),
-                            handedIn.awaitsFold(),
-                            handedIn.hasFiles()));
+                    new TaskResult(stored, handedIn.findings(), List.copyOf(indexes), handedIn.awaitsFold()));
             Envelope.WITNESS.create(storage.store(), id.objectName(RECEIPT + task), "");
         } catch (LedgerlineException e) {
             throw new LedgerlineException(

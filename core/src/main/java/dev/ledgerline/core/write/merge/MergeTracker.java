@@ -1,7 +1,6 @@
 package dev.ledgerline.core.write.merge;
 
 import dev.ledgerline.api.CommitOptions;
-import dev.ledgerline.api.CommitResult;
 import dev.ledgerline.api.ErrorCode;
 import dev.ledgerline.api.Json;
 import dev.ledgerline.api.Lease;
@@ -76,35 +75,19 @@ public final class MergeTracker {
         this.inherited = start.merges().stream().map(Entry.MergeOpened::id).toList();
     }
 
-    /** The version that a merge became, or null. One that was skipped for its epoch became none. */
+    /** The version that a merge became, or null. */
     public static @Nullable Long versionOf(TableLog table, TableState state, RunId id) {
-        CommitResult result = resultOf(table, state, id);
-        return result == null || result.skipped() ? null : result.version();
-    }
-
-    /** What its commit was told, or null. */
-    public static @Nullable CommitResult resultOf(TableLog table, TableState state, RunId id) {
         Receipt receipt = new KeySearch(table.storage(), CommitRequest.keyOfMerge(id)).findIn(state.layout());
-        return receipt == null ? null : receipt.answer();
+        return receipt == null ? null : receipt.version();
     }
 
-    /** The answer to a repeat of its commit, or null if it has had none. */
-    public static @Nullable Long answerOf(TableLog table, TableState served, RunId id, CommitOptions stated) {
-        CommitResult result = resultOf(table, served, id);
-        if (result == null) {
-            return null;
+    /** The same, as the answer to a repeat of its commit. */
+    public static @Nullable Long answerOf(TableLog table, TableState served, RunId id) {
+        Long version = versionOf(table, served, id);
+        if (version != null) {
+            table.head().requireMilestoneOf(version, served);
         }
-        table.head().requireMilestoneOf(result.version(), served);
-        return versionFor(stated, id, result);
-    }
-
-    /** Only a commit that states an epoch can be told that it was skipped. */
-    private static long versionFor(CommitOptions stated, RunId id, CommitResult result) {
-        if (result.skipped() && stated.epoch() == null) {
-            throw LedgerlineException.notFound(
-                    "The merge " + id + " was skipped for its epoch, and has ended without a version.");
-        }
-        return result.version();
+        return version;
     }
 
     /** The id for an attempt to open a merge. All attempts with one key and request differ only in their slots. */
@@ -175,7 +158,7 @@ public final class MergeTracker {
     public long commit(RunId id, CommitOptions stated, @Nullable Long gathered) {
         TableState state = stateFor(id);
         Optional<Entry.MergeOpened> open = state.merge(id);
-        return open.isPresent() ? watch(open.get()).commit(stated, gathered) : requireCommitted(state, id, stated);
+        return open.isPresent() ? watch(open.get()).commit(stated, gathered) : requireCommitted(state, id);
     }
 
     /** A task of the oldest merge that has one for a worker. */
@@ -239,8 +222,8 @@ public final class MergeTracker {
         return known.merge(id).isPresent() ? known : table.current();
     }
 
-    private long requireCommitted(TableState state, RunId id, CommitOptions stated) {
-        Long version = answerOf(table, state, id, stated);
+    private long requireCommitted(TableState state, RunId id) {
+        Long version = answerOf(table, state, id);
         if (version == null) {
             throw notOpen(id);
         }
@@ -342,7 +325,7 @@ public final class MergeTracker {
                 // While it seems open, the log has the last word on the commit and on each refusal.
                 TableState state = stateFor(merge.id());
                 if (state.merge(merge.id()).isEmpty()) {
-                    return requireCommitted(state, merge.id(), stated);
+                    return requireCommitted(state, merge.id());
                 }
                 TaskResult whole;
                 try {
@@ -353,18 +336,19 @@ public final class MergeTracker {
                         throw refusal;
                     }
                     CommitRequest early = CommitRequest.ofMerge(state.id(), Change.EMPTY, stated, merge.id());
-                    return versionFor(stated, merge.id(), committer.commit(early.objecting(refusal), null, null));
+                    return committer
+                            .commit(early.objecting(refusal), null, null)
+                            .version();
                 }
                 MergeRequest request = objects.plan().request();
                 CommitOptions options = stated.withReadVersion(merge.readVersion())
                         .withOperation(request.operation())
                         .withAuthor(request.author())
-                        .withMergeKey(request.mergeKey())
-                        .withSender(stated.sender().havingSeenFiles(whole.hasFiles()));
+                        .withMergeKey(request.mergeKey());
                 CommitRequest commit = CommitRequest.ofMerge(state.id(), whole.change(), options, merge.id());
-                return withReadCheck(
-                        state,
-                        check -> versionFor(stated, merge.id(), committer.commit(commit, check, whole.findings())));
+                return withReadCheck(state, check -> committer
+                        .commit(commit, check, whole.findings())
+                        .version());
             });
         }
 

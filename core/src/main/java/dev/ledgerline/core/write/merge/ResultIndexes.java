@@ -5,14 +5,12 @@ import dev.ledgerline.core.envelope.Tag;
 import dev.ledgerline.core.index.IndexBundle;
 import dev.ledgerline.core.interval.FacetStreams;
 import dev.ledgerline.core.log.snapshot.Storage;
-import dev.ledgerline.core.memory.Allowance;
 import dev.ledgerline.core.plan.Planner;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.RunId;
 import dev.ledgerline.core.run.RunRef;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,15 +23,8 @@ public final class ResultIndexes {
     private static final Logger LOG = LoggerFactory.getLogger(ResultIndexes.class);
     private static final Duration PATIENCE = Duration.ofMillis(1500);
 
-    /**
-     * Two receivers of one result build different bytes, so each draws a number. Cleanup takes the object with its run.
-     *
-     * @param bytes null if an earlier release stored it. Such a bundle is not fetched
-     */
-    public record Stored(
-            @Tag("r") RunId run,
-            @Tag("n") long number,
-            @Tag("b") @Nullable Integer bytes) {
+    /** Two receivers of one result build different bytes, so each draws a number. Cleanup takes the object with its run. */
+    public record Stored(@Tag("r") RunId run, @Tag("n") long number) {
         String objectName() {
             return run.objectName("bundle-" + Long.toHexString(number));
         }
@@ -52,29 +43,30 @@ public final class ResultIndexes {
     /** Stores those that this process has of a run. Null if there are none, or if the store fails. */
     public @Nullable Stored store(RunRef run) {
         try {
-            AtomicReference<@Nullable Stored> result = new AtomicReference<>();
-            planner.indexes().withBundleOf(storage.runs().open(run), columns, bundle -> {
-                Stored stored = new Stored(run.id(), storage.platform().randomLong(), bundle.remaining());
-                storage.store().put(stored.objectName(), bundle);
-                result.set(stored);
-            });
-            return result.get();
+            IndexBundle bundle = planner.indexes().bundleOf(storage.runs().open(run), columns);
+            if (bundle.isEmpty()) {
+                return null;
+            }
+            Stored stored = new Stored(run.id(), storage.platform().randomLong());
+            storage.store().put(stored.objectName(), bundle.toBytes());
+            return stored;
         } catch (LedgerlineException e) {
             LOG.debug("Leaving a result's indexes to each coordinator: {}", e.detail());
             return null;
         }
     }
 
-    /** Fetches those that this process lacks, unless they would not fit in its memory. */
+    /** Fetches those that this process lacks. */
     public void fetch(RunRef ref, Stored stored) {
-        Allowance memory = storage.resources().indexBundles();
-        Integer bytes = stored.bytes();
-        if (bytes == null || bytes > memory.totalBytes() || !areLacking(ref)) {
+        if (!areLacking(ref)) {
             return;
         }
-        try (Allowance.Share unused = memory.take(bytes)) {
-            IndexBundle bundle = IndexBundle.read(storage.store(), stored.objectName(), bytes);
-            planner.indexer().adopt(storage.runs().open(ref), columns, bundle);
+        try {
+            byte[] bytes = storage.store().read(stored.objectName());
+            if (bytes != null) {
+                planner.indexer()
+                        .adopt(storage.runs().open(ref), columns, IndexBundle.read(stored.objectName(), bytes));
+            }
         } catch (LedgerlineException e) {
             LOG.debug("Building a result's indexes again: {}", e.detail());
         }

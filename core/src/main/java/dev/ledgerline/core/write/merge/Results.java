@@ -23,10 +23,8 @@ import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.sequence.TableLog;
 import dev.ledgerline.core.sort.Change;
 import dev.ledgerline.core.store.CorruptException;
-import dev.ledgerline.core.store.StoreException;
 import dev.ledgerline.core.upkeep.indexing.IndexedColumn;
 import dev.ledgerline.core.write.commit.Handles;
-import dev.ledgerline.core.write.commit.RequiredFiles;
 import dev.ledgerline.core.write.commit.WriteOutcome;
 import java.util.List;
 import java.util.Objects;
@@ -68,27 +66,10 @@ public final class Results {
                     FoundRows.NONE,
                     findRemoves(storage, result.removes(), storedRuns().toList()));
             return new TaskResult(
-                    result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null, List.of(), false, false);
+                    result, findings.bytes() <= MOST_FOUND_BYTES_OF_TASK ? findings : null, List.of(), false);
         } catch (LedgerlineException e) {
             LOG.debug("Leaving a result's look-ups to the commit: {}", e.detail());
             return TaskResult.of(result);
-        }
-    }
-
-    /**
-     * The same result, saying whether its files are there. A commit that lacks one is refused, and not its result. In a
-     * directory the commit looks for all anyway.
-     */
-    public TaskResult lookForFiles(TaskResult result) {
-        try {
-            return result.havingFiles(table.dataFiles().isRemote()
-                    && RequiredFiles.mayBeRequiredIn(table.head().peek())
-                    && new RequiredFiles(table).hasAll(result.change()));
-        } catch (StoreException failure) {
-            if (failure.isDenied()) {
-                return result;
-            }
-            throw failure;
         }
     }
 
@@ -130,17 +111,18 @@ public final class Results {
                     folded,
                     removes,
                     Stream.concat(claims.stream(), removals.stream()).toList(),
-                    read);
+                    read.indexes());
         } catch (CorruptException damage) {
             if (removals.isEmpty() && folded.equals(read.change())) {
                 throw damage;
             }
             // Damaged removal records and folds stop no commit. Any other damage shows again.
-            return lookUp(read.change(), removes, claims, read);
+            return lookUp(read.change(), removes, claims, read.indexes());
         }
     }
 
-    private TaskResult lookUp(Change change, FoundRows removes, List<RunRef> records, TaskResult read) {
+    private TaskResult lookUp(
+            Change change, FoundRows removes, List<RunRef> records, List<ResultIndexes.Stored> indexes) {
         try (Loan rows = storage.resources().cache().newLoan()) {
             rows.resize(2 * Findings.of(FoundRows.NONE, removes).bytes());
             Resolution all = new Resolution(storage, change);
@@ -162,11 +144,7 @@ public final class Results {
             List<RunRef> runs =
                     Stream.concat(files.refs().stream(), records.stream()).toList();
             return new TaskResult(
-                    change,
-                    Findings.of(all.adds().knownIn(runs), all.removes().knownIn(runs)),
-                    read.indexes(),
-                    false,
-                    read.hasFiles());
+                    change, Findings.of(all.adds().knownIn(runs), all.removes().knownIn(runs)), indexes, false);
         }
     }
 
@@ -221,9 +199,7 @@ public final class Results {
                 Change.concat(all.stream().map(TaskResult::change).toList()),
                 null,
                 all.stream().flatMap(result -> result.indexes().stream()).toList(),
-                false,
-                all.stream()
-                        .allMatch(result -> result.hasFiles() || result.change().addCount() == 0));
+                false);
     }
 
     private LedgerlineException unfinished(Entry.MergeOpened merge, List<Integer> missing) {

@@ -15,34 +15,28 @@ import org.jspecify.annotations.Nullable;
  * @param findings for one task, they cover only its removes
  * @param indexes of those of its adds whose receivers have stored them
  * @param awaitsFold whether its receiver left it unindexed, since a {@link Fold} is to land in its place
- * @param hasFiles whether the file of every add was found when it was handed in
  */
 public record TaskResult(
         @Tag("c") Change change,
         @Tag("f") @Nullable Findings findings,
         @Tag("x") List<ResultIndexes.Stored> indexes,
-        @Tag("w") boolean awaitsFold,
-        @Tag("s") boolean hasFiles) {
+        @Tag("w") boolean awaitsFold) {
 
     public TaskResult {
         indexes = Objects.requireNonNullElse(indexes, List.of()); // Release 0.4.0 names none.
     }
 
     public static TaskResult of(Change change) {
-        return new TaskResult(change, null, List.of(), false, false);
+        return new TaskResult(change, null, List.of(), false);
     }
 
     /** The same without its findings, which take memory, and perhaps with other runs. */
     public TaskResult reducedTo(Change runs) {
-        return new TaskResult(runs, null, indexes, awaitsFold, hasFiles);
+        return new TaskResult(runs, null, indexes, awaitsFold);
     }
 
     public TaskResult leftToFold() {
-        return new TaskResult(change, findings, indexes, true, hasFiles);
-    }
-
-    public TaskResult havingFiles(boolean wereFound) {
-        return new TaskResult(change, findings, indexes, awaitsFold, wereFound);
+        return new TaskResult(change, findings, indexes, true);
     }
 
     public Optional<ResultIndexes.Stored> indexesOf(RunRef run) {

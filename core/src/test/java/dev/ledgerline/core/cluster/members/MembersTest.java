@@ -96,8 +96,8 @@ class MembersTest {
     @Test
     void keysAreSpreadEvenlyAndMoveOnlyToANewMember() {
         List<Member> five = IntStream.range(0, 5)
-                .mapToObj(i -> new Member(
-                        i, "http://10.0.0." + i + ":7070", true, new Report(true, true, DiskUse.NONE, null, null)))
+                .mapToObj(i ->
+                        new Member(i, "http://10.0.0." + i + ":7070", true, new Report(true, true, DiskUse.NONE, null)))
                 .toList();
         List<String> keys = IntStream.range(0, 10_000).mapToObj(i -> "t" + i).toList();
 

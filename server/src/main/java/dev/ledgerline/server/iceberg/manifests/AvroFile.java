@@ -1,13 +1,13 @@
 package dev.ledgerline.server.iceberg.manifests;
 
 import dev.ledgerline.core.run.codec.ByteSink;
-import dev.ledgerline.server.iceberg.AvroDeflate;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import org.apache.avro.Schema;
+import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
 
@@ -18,7 +18,6 @@ final class AvroFile {
 
     private final Content bytes = new Content();
     private final DataFileWriter<Object> file;
-    private final int headerBytes;
 
     private static final class Content extends ByteArrayOutputStream {
         Content() {
@@ -31,14 +30,13 @@ final class AvroFile {
     }
 
     AvroFile(Schema schema, Map<String, String> header) {
-        file = new DataFileWriter<>(new GenericDatumWriter<>(schema)).setCodec(new AvroDeflate());
+        file = new DataFileWriter<>(new GenericDatumWriter<>(schema)).setCodec(CodecFactory.deflateCodec(1));
         header.forEach(file::setMeta);
         try {
-            file.create(schema, bytes).flush();
+            file.create(schema, bytes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        headerBytes = bytes.size();
     }
 
     /** Empties {@code record}. */
@@ -51,9 +49,9 @@ final class AvroFile {
         record.size = 0;
     }
 
-    /** Whether its finished blocks take this much, and outweigh the header that another file would repeat. */
-    boolean hasRecordsOf(int recordBytes) {
-        return bytes.size() - headerBytes >= Math.max(recordBytes, headerBytes);
+    /** Without the block that is being filled. */
+    int bytesSoFar() {
+        return bytes.size();
     }
 
     ByteBuffer finish() {

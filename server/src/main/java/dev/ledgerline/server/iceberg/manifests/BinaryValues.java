@@ -19,7 +19,6 @@ final class BinaryValues {
     private static final int MAY_BE_CUT_BYTES = 32;
 
     private static final int LONGEST_TEXT_BYTES = 64;
-    private static final int LONGEST_DECIMAL_BYTES = 16;
     private static final int MICROS_PER_MILLI = 1000;
 
     private BinaryValues() {}
@@ -45,23 +44,6 @@ final class BinaryValues {
             writeWhole((Primitive) type, ((LongVector) values).get(row), isUpper, out);
         }
         return true;
-    }
-
-    /** A decimal's bound in 16 bytes, for a reader that does not extend its sign. Returns false if there is none. */
-    static boolean writeFullDecimal(Vector values, int row, ByteSink out) {
-        if (values.isPresent(row)) {
-            out.writeZigzag(LONGEST_DECIMAL_BYTES);
-            writeExtended(unscaled(values, row), LONGEST_DECIMAL_BYTES, out);
-        }
-        return values.isPresent(row);
-    }
-
-    /** In two's complement, the highest byte first. */
-    static void writeExtended(BigInteger number, int bytes, ByteSink out) {
-        byte[] fewest = number.toByteArray();
-        for (int i = fewest.length - bytes; i < fewest.length; i++) {
-            out.writeByte(i < 0 ? fewest[0] >> Byte.SIZE : fewest[i]);
-        }
     }
 
     static BigInteger unscaled(Vector values, int row) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * why, so just the scans that need the file fail. Not thread-safe.
  */
 final class ListedFolders {
-    private static final int LONGEST_REASON = 200;
+    private static final int LONGEST_REASON = 160;
 
     private final Shelf shelf;
     private final String own;

@@ -17,14 +17,10 @@ import java.util.function.ToLongFunction;
  *
  * <p>An engine's maintenance deletes what lies under the table's location and is in no snapshot, and some engines ignore
  * {@code gc.enabled}. Two things stop that, each by itself: the location holds nothing but copies of this metadata, and the snapshot has a parent whose
- * manifest list does not exist.
- *
- * <p>Readers of changes must fail too. So all snapshots have the version's time, and the oldest has a parent that is not
- * shown: no earlier time resolves to a snapshot, and a stream falls back on the oldest. The parent's id differs for each
- * version, so no position outlasts a commit.
+ * manifest list does not exist. That parent also stops whatever would read the table's changes from its snapshots.
  */
 final class LoadReply {
-    /** The id of the oldest snapshot, which has added all files. No version has it, or any near it. */
+    /** The parent's id, which no version has. */
     static final long HISTORY_ID = 999_999_999_999_999L;
 
     /** No engine has a file system for it, so a writer fails before it stores anything. */
@@ -40,7 +36,6 @@ final class LoadReply {
 
     static String metadata(TableInfo table, Shelf shelf, String listLocation, List<Manifest> manifests) {
         IcebergSchema schema = new IcebergSchema(table.definition());
-        boolean hasSpec = shelf.client().isShownPartitionsOf(table.definition());
         long timeMillis = table.time().toEpochMilli();
         ObjectNode metadata = JsonNodeFactory.instance
                 .objectNode()
@@ -51,18 +46,15 @@ final class LoadReply {
                 .put("last-updated-ms", timeMillis)
                 .put("last-column-id", schema.lastColumnId())
                 .put("current-schema-id", schema.id())
-                .put("default-spec-id", hasSpec ? ManifestLayout.SPEC_ID : ManifestLayout.FLAT_SPEC_ID)
+                .put("default-spec-id", ManifestLayout.SPEC_ID)
                 .put("last-partition-id", schema.lastPartitionId())
                 .put("default-sort-order-id", 0)
                 .put("current-snapshot-id", table.version());
         metadata.putArray("schemas").add(schema.schema(schema.id()));
-        ArrayNode specs = metadata.putArray("partition-specs");
-        if (hasSpec) {
-            specs.add(schema.partitionSpec(ManifestLayout.SPEC_ID));
-        }
+        ArrayNode specs = metadata.putArray("partition-specs").add(schema.partitionSpec(ManifestLayout.SPEC_ID));
         if (!table.partitionBy().isEmpty()) {
             // Spark does not check a filter that every spec's partitions decide, and Iceberg takes a null for unequal.
-            specs.addObject().put("spec-id", ManifestLayout.FLAT_SPEC_ID).putArray("fields");
+            specs.addObject().put("spec-id", ManifestLayout.SPEC_ID + 1).putArray("fields");
         }
         metadata.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
         metadata.putObject("properties")
@@ -79,17 +71,12 @@ final class LoadReply {
         metadata.putObject("refs").putObject("main").put("type", "branch").put("snapshot-id", table.version());
         ArrayNode snapshots = metadata.putArray("snapshots");
         String noHistory = shelf.absent("ledgerline-shows-no-history-and-allows-no-maintenance.avro");
-        long parentId = HISTORY_ID - 1;
-        for (long id : new long[] {HISTORY_ID, HISTORY_ID + 1 + table.version()}) {
-            snapshot(snapshots, id, 0, timeMillis, noHistory)
-                    .put("parent-snapshot-id", parentId)
-                    .put("schema-id", schema.id())
-                    .putObject("summary")
-                    .put("operation", "append");
-            parentId = id;
-        }
+        snapshot(snapshots, HISTORY_ID, 0, 0, noHistory)
+                .put("schema-id", schema.id())
+                .putObject("summary")
+                .put("operation", "append");
         snapshot(snapshots, table.version(), table.version() + Manifest.SEQUENCE_NUMBER, timeMillis, listLocation)
-                .put("parent-snapshot-id", parentId)
+                .put("parent-snapshot-id", HISTORY_ID)
                 .put("schema-id", schema.id())
                 .set("summary", summaryOf(manifests));
         metadata.putArray("snapshot-log")

@@ -14,14 +14,7 @@ import org.apache.avro.Schema;
  * @param partitions their summary in Avro, which nobody changes
  */
 record Manifest(
-        String location,
-        int bytes,
-        int specId,
-        boolean hasDeletes,
-        int files,
-        long rows,
-        long fileBytes,
-        ByteBuffer partitions) {
+        String location, int bytes, boolean hasDeletes, int files, long rows, long fileBytes, ByteBuffer partitions) {
     /** The same for all entries, so that a manifest serves any version. A delete applies to data of its own number. */
     static final long SEQUENCE_NUMBER = 1;
 
@@ -67,7 +60,7 @@ record Manifest(
         byte[] path = location.getBytes(UTF_8);
         BinaryValues.writeBytes(path, 0, path.length, out);
         out.writeZigzag(bytes);
-        out.writeZigzag(specId);
+        out.writeZigzag(ManifestLayout.SPEC_ID);
         out.writeZigzag(hasDeletes ? 1 : 0);
         out.writeZigzag(SEQUENCE_NUMBER);
         out.writeZigzag(SEQUENCE_NUMBER);

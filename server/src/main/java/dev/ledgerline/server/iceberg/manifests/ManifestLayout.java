@@ -1,8 +1,6 @@
 package dev.ledgerline.server.iceberg.manifests;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.api.schema.Field;
 import dev.ledgerline.api.schema.TableDefinition;
@@ -16,23 +14,17 @@ import org.apache.avro.Schema;
  * What all manifests of a snapshot share.
  *
  * @param header a manifest's metadata, but for its content
- * @param partitionColumns the table's, whether or not the spec has them
  */
 record ManifestLayout(
-        int specId,
         Schema entry,
         Map<String, String> header,
         List<Statistics.Column> partitionColumns,
         List<Statistics.Column> statistics) {
     static final int SPEC_ID = 0;
 
-    /** A partitioned table's second spec, which has no fields. */
-    static final int FLAT_SPEC_ID = 1;
-
-    static ManifestLayout of(TableDefinition table, long files, int specId) {
+    static ManifestLayout of(TableDefinition table, long files) {
         IcebergSchema schema = new IcebergSchema(table);
-        JsonNode spec =
-                specId == SPEC_ID ? schema.partitionSpec(SPEC_ID).get("fields") : JsonNodeFactory.instance.arrayNode();
+        JsonNode spec = schema.partitionSpec(SPEC_ID).get("fields");
         List<DataType> types =
                 table.partitionColumns().stream().map(Field::type).toList();
         String entry = """
@@ -58,36 +50,21 @@ record ManifestLayout(
                         map("nan_value_counts", 137, 138, "long"),
                         map("lower_bounds", 125, 126, "bytes"),
                         map("upper_bounds", 128, 129, "bytes"));
-        // Every manifest repeats the schema, and no reader takes comments from there.
-        JsonNode columns = schema.schema(schema.id());
-        removeComments(columns);
         Map<String, String> header = Map.of(
                 "format-version", "2",
-                "schema", columns.toString(),
+                "schema", schema.schema(schema.id()).toString(),
                 "schema-id", Integer.toString(schema.id()),
                 "partition-spec", spec.toString(),
-                "partition-spec-id", Integer.toString(specId));
+                "partition-spec-id", Integer.toString(SPEC_ID));
         return new ManifestLayout(
-                specId,
                 new Schema.Parser().parse(entry),
                 header,
                 Statistics.partitionsOf(table),
                 Statistics.shownFor(table, files));
     }
 
-    private static void removeComments(JsonNode node) {
-        if (node instanceof ObjectNode field && field.has("required")) {
-            field.remove("doc");
-        }
-        node.forEach(ManifestLayout::removeComments);
-    }
-
     List<DataType> partitionTypes() {
         return partitionColumns.stream().map(Statistics.Column::type).toList();
-    }
-
-    List<DataType> specTypes() {
-        return specId == SPEC_ID ? partitionTypes() : List.of();
     }
 
     private static String map(String name, int id, int keyId, String valueType) {

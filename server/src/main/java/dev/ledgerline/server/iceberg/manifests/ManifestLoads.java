@@ -6,7 +6,6 @@ import dev.ledgerline.api.TableInfo;
 import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.Allowance;
-import dev.ledgerline.core.memory.Cache;
 import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.Platform;
@@ -18,16 +17,11 @@ import dev.ledgerline.server.iceberg.IcebergCatalog;
 import dev.ledgerline.server.iceberg.ManifestWarehouse;
 import dev.ledgerline.server.iceberg.manifests.Publisher.Publication;
 import java.time.Duration;
-import java.util.EnumMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,14 +33,11 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
     /** Removals that are scattered over a table make each load rewrite all of it. */
     static final long MOST_FRESH_FILES = 200_000;
 
-    private static final int LAST_LOAD_BYTES = 128;
-
     private static final Logger LOG = LoggerFactory.getLogger(ManifestLoads.class);
 
     private final Ledger ledger;
     private final Platform platform;
     private final Cores cores;
-    private final Cache cache;
     private final Publisher publisher;
     private final SharedJobs<Load, Look> looks;
 
@@ -58,14 +49,10 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
 
     private record Load(String table, At at, Client client) {}
 
-    /** Names the time of the last lagging load by a kind of client. */
-    private record LastLoad(String tableId, Client client) {}
-
     public ManifestLoads(Ledger ledger, Resources resources, Admission lanes) {
         this.ledger = ledger;
         platform = resources.platform();
         cores = resources.cores();
-        cache = resources.cache();
         publisher = new Publisher(resources, IcebergCatalog.footerReaders(lanes));
         looks = new SharedJobs<>("manifests", lanes.tasks().places());
     }
@@ -97,7 +84,7 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
         if (isLarge && !mayLag) {
             throw tooLarge(load.table, version);
         } else if (mayLag && load.at.isNewest()) {
-            return lagging(load, new StoredPublications(publisher.foldersOf(version), table, version));
+            return lagging(load, new StoredPublications(publisher.foldersOf(version), table, version, load.client));
         } else if (isLarge) {
             // A tag or a time may mean another version by then.
             Load exact = new Load(load.table, At.version(version.version()), load.client);
@@ -116,15 +103,14 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
 
     /** Once half of the lag is used, a load also begins the next publication, so that the loads of a busy reader never wait. */
     private CompletableFuture<Publication> lagging(Load load, StoredPublications stored) {
-        cache.put(new LastLoad(stored.newest().id(), load.client), platform.nanoTime(), LAST_LOAD_BYTES);
-        Optional<Publication> latest = stored.latest(load.client);
-        long leftMillis = latest.map(stored::millisLeft).orElse(-1L);
+        long nowMillis = platform.nowMillis();
+        Optional<Publication> latest = stored.latest();
+        long leftMillis =
+                latest.map(found -> stored.millisLeft(found, nowMillis)).orElse(-1L);
         if (leftMillis < 0) {
-            return slow.next(load, () -> withStored(load, now -> publishUnlessServed(now, load.client)));
-        } else if (stored.isEnding(leftMillis)) {
-            var unused = slow.current(
-                            load,
-                            () -> IoClass.UPKEEP.call(() -> withStored(load, now -> publishAhead(now, load.client))))
+            return slow.next(load, () -> publishUnlessServed(load));
+        } else if (leftMillis < StoredPublications.lagOf(stored.newest()).toMillis() / 2) {
+            var unused = slow.current(load, () -> IoClass.UPKEEP.call(() -> publishNewest(load)))
                     .exceptionally(failure -> {
                         LOG.warn("The manifests of {} were not written ahead: {}", load.table, failure.getMessage());
                         return latest.orElseThrow();
@@ -133,40 +119,27 @@ public final class ManifestLoads implements ManifestWarehouse, AutoCloseable {
         return CompletableFuture.completedFuture(latest.orElseThrow());
     }
 
-    private Publication withStored(Load load, Function<StoredPublications, Publication> work) {
+    private Publication publishUnlessServed(Load load) {
+        return with(load, (table, newest) -> {
+            StoredPublications now = new StoredPublications(publisher.foldersOf(newest), table, newest, load.client);
+            return now.latest()
+                    .filter(found -> now.millisLeft(found, platform.nowMillis()) >= 0)
+                    .orElseGet(() -> publish(now));
+        });
+    }
+
+    private Publication publishNewest(Load load) {
         return with(
                 load,
-                (table, newest) -> work.apply(new StoredPublications(publisher.foldersOf(newest), table, newest)));
+                (table, newest) ->
+                        publish(new StoredPublications(publisher.foldersOf(newest), table, newest, load.client)));
     }
 
-    private Publication publishUnlessServed(StoredPublications stored, Client client) {
-        return stored.latest(client)
-                .filter(found -> stored.millisLeft(found) >= 0)
-                .orElseGet(() -> publish(stored, stored.next(), client, List.of()));
-    }
-
-    /** For all the busy kinds of client at once, since the new version ends the publications of each. */
-    private Publication publishAhead(StoredPublications stored, Client client) {
-        long sinceNanos =
-                platform.nanoTime() - StoredPublications.lagOf(stored.newest()).toNanos();
-        List<Client> others = Stream.of(Client.values())
-                .filter(other -> {
-                    Long lastNanos = cache.peek(new LastLoad(stored.newest().id(), other));
-                    return other != client && lastNanos != null && lastNanos - sinceNanos > 0;
-                })
-                .toList();
-        return publish(stored, stored.newest(), client, others);
-    }
-
-    private Publication publish(StoredPublications stored, TableInfo version, Client client, List<Client> others) {
-        client.requireReadable(version.definition());
+    private Publication publish(StoredPublications stored) {
         Duration lag = StoredPublications.lagOf(stored.newest());
-        Map<Client, Publication> made = new EnumMap<>(Client.class);
-        Publication own = publisher.publish(stored.table(), version, client, lag);
-        made.put(client, own);
-        others.forEach(other -> made.put(other, publisher.publish(stored.table(), version, other, lag)));
-        stored.add(made);
-        return own;
+        Publication publication = publisher.publish(stored.table(), stored.newest(), stored.client(), lag);
+        stored.add(publication);
+        return publication;
     }
 
     private static LedgerlineException tooLarge(String table, TableInfo version) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Cuts entries into small manifests, and stores each while the next is encoded. Not thread-safe. */
 final class ManifestSeries implements AutoCloseable {
     private static final int MANIFEST_BYTES = 384 << 10;
-    private static final int MOST_BYTES_ON_THEIR_WAY = 3 << 20;
+    private static final int MOST_ON_THEIR_WAY = 6;
 
     private final Shelf shelf;
     private final ManifestLayout layout;
@@ -31,7 +31,7 @@ final class ManifestSeries implements AutoCloseable {
 
     /** The manifest that takes the next entry. */
     ManifestWriter withRoom() {
-        if (open == null || open.hasEntriesOf(MANIFEST_BYTES)) {
+        if (open == null || open.bytesSoFar() >= MANIFEST_BYTES) {
             send();
             open = new ManifestWriter(layout, hasDeletes);
         }
@@ -52,7 +52,7 @@ final class ManifestSeries implements AutoCloseable {
     }
 
     private String beginToStore(ByteBuffer content) {
-        while (!onTheirWay.isEmpty() && (onTheirWay.size() + 1L) * content.capacity() > MOST_BYTES_ON_THEIR_WAY) {
+        if (onTheirWay.size() == MOST_ON_THEIR_WAY) {
             Cores.await(onTheirWay.remove());
         }
         String ending = Shelf.newEnding("avro");

@@ -19,7 +19,6 @@ final class ManifestWriter {
 
     private static final byte[] PARQUET = "PARQUET".getBytes(UTF_8);
 
-    private final int specId;
     private final boolean hasDeletes;
     private final AvroFile file;
     private final Partitions partitions;
@@ -32,12 +31,11 @@ final class ManifestWriter {
     record Listed(String location, long rows, long bytes) {}
 
     ManifestWriter(ManifestLayout layout, boolean hasDeletes) {
-        specId = layout.specId();
         this.hasDeletes = hasDeletes;
         Map<String, String> header = new HashMap<>(layout.header());
         header.put("content", hasDeletes ? "deletes" : "data");
         file = new AvroFile(layout.entry(), header);
-        partitions = new Partitions(layout.specTypes());
+        partitions = new Partitions(layout.partitionTypes());
     }
 
     /** @param folder in UTF-8, with its slash: where the file is listed */
@@ -103,8 +101,8 @@ final class ManifestWriter {
         BinaryValues.writeBytes(bytes, 0, bytes.length, entry);
     }
 
-    boolean hasEntriesOf(int bytes) {
-        return file.hasRecordsOf(bytes);
+    int bytesSoFar() {
+        return file.bytesSoFar();
     }
 
     /** @param store takes the content, and returns its location */
@@ -112,13 +110,6 @@ final class ManifestWriter {
         ByteBuffer content = file.finish();
         int bytes = content.remaining();
         return new Manifest(
-                store.apply(content),
-                bytes,
-                specId,
-                hasDeletes,
-                files,
-                rows,
-                fileBytes,
-                ByteBuffer.wrap(partitions.summary()));
+                store.apply(content), bytes, hasDeletes, files, rows, fileBytes, ByteBuffer.wrap(partitions.summary()));
     }
 }

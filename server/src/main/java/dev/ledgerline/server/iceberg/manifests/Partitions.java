@@ -101,7 +101,10 @@ final class Partitions {
 
     private static void writeValue(DataType type, Vector values, int index, ByteSink out) {
         if (type instanceof DataType.Decimal decimal) {
-            BinaryValues.writeExtended(BinaryValues.unscaled(values, index), bytesOf(decimal), out);
+            byte[] unscaled = BinaryValues.unscaled(values, index).toByteArray();
+            for (int i = unscaled.length - bytesOf(decimal); i < unscaled.length; i++) {
+                out.writeByte(i < 0 ? unscaled[0] >> Byte.SIZE : unscaled[i]);
+            }
         } else if (values instanceof BytesVector texts) {
             BinaryValues.writeBytes(texts.data(), texts.start(index), texts.length(index), out);
         } else if (type == Primitive.FLOAT) {

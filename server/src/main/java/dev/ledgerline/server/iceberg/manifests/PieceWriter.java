@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ledgerline.api.DeletionVector;
 import dev.ledgerline.api.LedgerlineException;
 import dev.ledgerline.api.TableInfo;
-import dev.ledgerline.api.schema.DataType;
 import dev.ledgerline.core.cache.ImportedFiles;
 import dev.ledgerline.core.disk.Resources;
 import dev.ledgerline.core.memory.MemoryBudget.Use;
@@ -16,14 +15,11 @@ import dev.ledgerline.core.run.EntryCursor;
 import dev.ledgerline.core.run.RowBatch;
 import dev.ledgerline.core.run.Run;
 import dev.ledgerline.core.run.StoredVectors;
-import dev.ledgerline.core.run.codec.DoubleVector;
-import dev.ledgerline.core.run.codec.Vector;
 import dev.ledgerline.core.runtime.Turns;
 import dev.ledgerline.core.runtime.WaitingThreads;
 import dev.ledgerline.core.upkeep.cleanup.ManifestFolders.Generation;
 import dev.ledgerline.core.write.commit.KeySearch;
 import dev.ledgerline.parquet.PositionDeletes;
-import dev.ledgerline.server.iceberg.Client.Skill;
 import dev.ledgerline.server.iceberg.FileValues;
 import dev.ledgerline.server.iceberg.Misreadings;
 import dev.ledgerline.server.iceberg.SoundFiles;
@@ -34,12 +30,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Stores the manifests of pieces of one version, with a position delete file for each deletion vector. Thread-safe.
- *
- * @param flat for the files whose partition values the client would misjudge. It then tests their rows
  */
 record PieceWriter(
         Means means,
@@ -47,7 +40,6 @@ record PieceWriter(
         TableInfo table,
         ImportedFiles imported,
         ManifestLayout layout,
-        ManifestLayout flat,
         Supplier<SoundFiles> sound) {
     /** What one piece holds at most: decoded statistics, and the manifests on their way to the store. */
     private static final long PIECE_BYTES = 6 << 20;
@@ -85,71 +77,24 @@ record PieceWriter(
         try {
             Misreadings misreadings =
                     new Misreadings(means.resources, means.waiters, table, imported, shelf.client(), sound, files);
-            List<Selection> partitioned = new ArrayList<>();
-            List<Selection> others = new ArrayList<>();
-            for (Selection some : files) {
-                RoaringBitmap misjudged = misjudgedByPartition(some);
-                partitioned.add(new Selection(some.run(), RoaringBitmap.andNot(some.rows(), misjudged)));
-                others.add(new Selection(some.run(), misjudged));
+            List<Vectored> vectored = new ArrayList<>();
+            List<Manifest> manifests = new ArrayList<>();
+            try (Reservation unused = reserve(PIECE_BYTES);
+                    ManifestSeries data = new ManifestSeries(shelf, layout, false, means.resources.cores())) {
+                writeData(files, misreadings, data, vectored);
+                manifests.addAll(data.finish());
             }
-            List<Manifest> manifests = write(partitioned, layout, misreadings);
-            manifests.addAll(write(others, flat, misreadings));
+            manifests.addAll(writeDeletes(vectored));
             return List.copyOf(manifests);
         } finally {
             means.places.release();
         }
     }
 
-    /** Engines order NaN and -0.0 otherwise among partitions than among rows. Only a file that holds its values can do without. */
-    private RoaringBitmap misjudgedByPartition(Selection files) {
-        if (!shelf.client().isShownPartitionsOf(table.definition())) {
-            return files.rows();
-        }
-        RoaringBitmap rows = new RoaringBitmap();
-        List<DataType> types = layout.partitionTypes();
-        boolean readsNulls = shelf.client().reads(Skill.NULL_PARTITIONS);
-        if (readsNulls && types.stream().noneMatch(BinaryValues::isFloating)) {
-            return rows;
-        }
-        FileValues values = new FileValues(types);
-        for (EntryCursor entry = files.run().entries(files.rows()); entry.advance(); ) {
-            int index = values.seek(files.run(), entry.row());
-            boolean holdsValues =
-                    (entry.flags() & RowBatch.CONFORMS) != 0 || !shelf.client().reads(Skill.ABSENT_PARTITION_COLUMNS);
-            for (int column = 0; holdsValues && column < types.size(); column++) {
-                Vector value = values.partitionValues(column);
-                if (value.isPresent(index) ? isNanOrNegativeZero(value, index) : !readsNulls) {
-                    rows.add(entry.row());
-                }
-            }
-        }
-        return rows;
-    }
-
-    private static boolean isNanOrNegativeZero(Vector values, int index) {
-        return values instanceof DoubleVector numbers
-                && (Double.isNaN(numbers.get(index)) || Double.compare(numbers.get(index), -0.0) == 0);
-    }
-
-    private List<Manifest> write(List<Selection> files, ManifestLayout spec, Misreadings misreadings) {
-        List<Vectored> vectored = new ArrayList<>();
-        List<Manifest> manifests = new ArrayList<>();
-        if (files.stream().allMatch(some -> some.rows().isEmpty())) {
-            return manifests;
-        }
-        try (Reservation unused = reserve(PIECE_BYTES);
-                ManifestSeries data = new ManifestSeries(shelf, spec, false, means.resources.cores())) {
-            writeData(files, misreadings, data, vectored);
-            manifests.addAll(data.finish());
-        }
-        manifests.addAll(writeDeletes(vectored, spec));
-        return manifests;
-    }
-
     private void writeData(
             List<Selection> files, Misreadings misreadings, ManifestSeries out, List<Vectored> vectored) {
         FileValues values = new FileValues(layout.partitionTypes());
-        Statistics statistics = new Statistics(layout, shelf.client());
+        Statistics statistics = new Statistics(layout);
         ListedFolders folders = new ListedFolders(shelf, table.location(), imported);
         int written = 0;
         for (Selection some : files) {
@@ -173,11 +118,11 @@ record PieceWriter(
         }
     }
 
-    private List<Manifest> writeDeletes(List<Vectored> files, ManifestLayout spec) {
+    private List<Manifest> writeDeletes(List<Vectored> files) {
         Listed[] deletes = new Listed[files.size()];
         means.waiters.forEach(files.size(), i -> deletes[i] = deleteFileOf(files.get(i)));
         FileValues values = new FileValues(layout.partitionTypes());
-        try (ManifestSeries out = new ManifestSeries(shelf, spec, true, means.resources.cores())) {
+        try (ManifestSeries out = new ManifestSeries(shelf, layout, true, means.resources.cores())) {
             for (int i = 0; i < files.size(); i++) {
                 Vectored file = files.get(i);
                 out.withRoom().addDeletes(deletes[i], file.location, values, values.seek(file.run, file.row));

@@ -15,7 +15,6 @@ import dev.ledgerline.core.runtime.Cores;
 import dev.ledgerline.core.runtime.Effort;
 import dev.ledgerline.core.runtime.IoClass;
 import dev.ledgerline.core.runtime.WaitingThreads;
-import dev.ledgerline.core.store.RetentionClock;
 import dev.ledgerline.core.table.Table;
 import dev.ledgerline.core.table.View;
 import dev.ledgerline.core.upkeep.cleanup.ManifestFolders;
@@ -94,8 +93,8 @@ final class Publisher {
     }
 
     private Generation generationFor(Table table, GenerationKey key, ManifestFolders folders, Duration servedFor) {
-        RetentionClock clock = table.clock();
-        long neededMillis = clock.latestMillis() + servedFor.plus(READABLE_FOR).toMillis();
+        long nowMillis = resources.platform().nowMillis();
+        long neededMillis = nowMillis + servedFor.plus(READABLE_FOR).toMillis();
         Generation known = cache.peek(key);
         if (known != null && known.expiryMillis() >= neededMillis) {
             return known;
@@ -104,7 +103,7 @@ final class Publisher {
         // What was erased before the marker was stored must be known here before anything is written under it.
         table.forReadThatHasWaited(Duration.ZERO).describe(At.newest());
         cache.put(key, opened, 2L * key.location.length());
-        means.waiters().offer(() -> IoClass.UPKEEP.run(() -> folders.deleteExpired(clock.earliestMillis())));
+        means.waiters().offer(() -> IoClass.UPKEEP.run(() -> folders.deleteExpired(nowMillis)));
         return opened;
     }
 
@@ -134,10 +133,7 @@ final class Publisher {
     }
 
     private List<Manifest> manifestsOf(Shelf shelf, TableInfo version, View view, int atOnce) {
-        ManifestLayout layout = ManifestLayout.of(version.definition(), version.liveFiles(), ManifestLayout.SPEC_ID);
-        ManifestLayout flat = version.partitionBy().isEmpty()
-                ? layout
-                : ManifestLayout.of(version.definition(), version.liveFiles(), ManifestLayout.FLAT_SPEC_ID);
+        ManifestLayout layout = ManifestLayout.of(version.definition(), version.liveFiles());
         String shape = KeySearch.hash(List.of(
                         layout.header(),
                         layout.statistics(),
@@ -148,7 +144,7 @@ final class Publisher {
         SoundKey soundKey = new SoundKey(shelf.generation(), shape, SoundFiles.placesFor(version.liveFiles()));
         Supplier<SoundFiles> sound =
                 () -> cache.getShared(soundKey, () -> new SoundFiles(version.liveFiles()), SoundFiles::bytes);
-        PieceWriter writer = new PieceWriter(means, shelf, version, view.imported(), layout, flat, sound);
+        PieceWriter writer = new PieceWriter(means, shelf, version, view.imported(), layout, sound);
         List<Piece> pieces = Piece.of(view.files());
         List<List<Manifest>> written = new ArrayList<>(Collections.nCopies(pieces.size(), List.of()));
         resources
@@ -166,15 +162,6 @@ final class Publisher {
                                                 .sum()));
                     }
                 });
-        if (shelf.client().reads(Client.Skill.EMPTY_MANIFESTS)) {
-            PieceKey key = new PieceKey(shelf.generation(), shape, "");
-            written.add(List.of(cache.get(key, () -> withoutDeletes(shelf, layout), Manifest::heldBytes)));
-        }
         return written.stream().flatMap(List::stream).toList();
-    }
-
-    /** Iceberg reads no changelog of a snapshot that has a manifest of deletes. It would be empty, from the snapshot's parent. */
-    private static Manifest withoutDeletes(Shelf shelf, ManifestLayout layout) {
-        return new ManifestWriter(layout, true).finish(content -> shelf.put(Shelf.newEnding("avro"), content));
     }
 }

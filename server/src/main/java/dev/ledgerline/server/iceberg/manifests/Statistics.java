@@ -18,7 +18,6 @@ import dev.ledgerline.core.run.codec.DoubleVector;
 import dev.ledgerline.core.run.codec.Kind;
 import dev.ledgerline.core.run.codec.LongVector;
 import dev.ledgerline.core.run.codec.Vector;
-import dev.ledgerline.server.iceberg.Client;
 import dev.ledgerline.server.iceberg.FileValues;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,7 +45,6 @@ final class Statistics {
     private final RowBatch batch = new RowBatch();
     private final List<Decoded> columns = new ArrayList<>();
     private final List<Column> partitionColumns;
-    private final boolean hasFullDecimals;
     private final LongVector records = batch.longs(StreamId.NUM_RECORDS);
     private final AvroMap valueCounts = new AvroMap();
     private final AvroMap nullCounts = new AvroMap();
@@ -64,8 +62,7 @@ final class Statistics {
 
     private record Decoded(int id, DataType type, Vector lows, Vector highs, LongVector nulls) {}
 
-    Statistics(ManifestLayout layout, Client client) {
-        hasFullDecimals = !client.reads(Client.Skill.SHORT_NEGATIVE_BOUNDS);
+    Statistics(ManifestLayout layout) {
         partitionColumns = layout.partitionColumns();
         for (Column column : layout.statistics()) {
             Kind kind = ValueCodec.of(column.type).kind();
@@ -169,7 +166,7 @@ final class Statistics {
     }
 
     /** Iceberg stores a map with numbers for keys as an optional array of pairs. */
-    private final class AvroMap {
+    private static final class AvroMap {
         private final ByteSink pairs = new ByteSink(256);
         private int count;
 
@@ -182,10 +179,7 @@ final class Statistics {
         void putBound(int id, DataType type, Vector bounds, int index, boolean isUpper) {
             int before = pairs.size;
             pairs.writeZigzag(id);
-            boolean isFull = hasFullDecimals && type instanceof DataType.Decimal;
-            if (isFull
-                    ? BinaryValues.writeFullDecimal(bounds, index, pairs)
-                    : BinaryValues.writeBound(type, bounds, index, isUpper, pairs)) {
+            if (BinaryValues.writeBound(type, bounds, index, isUpper, pairs)) {
                 count++;
             } else {
                 pairs.size = before;

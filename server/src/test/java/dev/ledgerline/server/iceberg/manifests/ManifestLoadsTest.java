@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
@@ -34,8 +33,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Iceberg's own client plans from the manifests of two coordinators that share a store. */
 public class ManifestLoadsTest {
@@ -96,26 +93,6 @@ public class ManifestLoadsTest {
                 .forEach(CompletableFuture::join);
     }
 
-    @ParameterizedTest
-    @CsvSource({"4, 900", "250, 0"})
-    void aLongSchemaIsNotStoredOnceForEachFile(int nameLength, int commentLength) {
-        String name = "long" + nameLength;
-        String columns = IntStream.range(0, 1_990)
-                .mapToObj(i -> "{\"name\":\"%s\",\"type\":\"long\",\"metadata\":{\"comment\":\"%s\"}},"
-                        .formatted("c".repeat(nameLength) + i, "x".repeat(commentLength + 1)))
-                .collect(Collectors.joining());
-        first.send("PUT /v1/tables/" + name, Served.DEFINITION.replaceFirst("\\[", "[" + columns))
-                .expect(201);
-        first.commit("/v1/tables/" + name, adds(0, 50));
-
-        Table loaded = load(first, name);
-
-        assertThat(plan(loaded)).hasSize(50);
-        assertThat(manifestsOf(loaded)).singleElement().satisfies(manifest -> assertThat(
-                        Files.size(Path.of(manifest.replace("file:", ""))))
-                .isLessThan(1 << 20));
-    }
-
     @Test
     void onlyTheManifestsThatChangedAreWrittenAgain() {
         String table = first.create("reused");
@@ -165,29 +142,6 @@ public class ManifestLoadsTest {
         Served.await("the lag is up", () -> versionOf(load(second, "lagging")) == newest);
 
         assertThat(plan(load(first, "lagging"))).hasSize(2);
-    }
-
-    @Test
-    void noKindOfClientIsServedAnEarlierVersionThanAnotherHasHad() {
-        String table = first.create("kinds");
-        long shown = setLag(table, "PT1H");
-        assertThat(versionOf(load(first, "kinds"))).isEqualTo(shown);
-        first.commit(table, adds(0, 2));
-
-        for (String header : List.of("X-Client-Version: PyIceberg 0.11", "Ledgerline-Engine: trino")) {
-            assertThat(second.get("/iceberg/v1/manifests/namespaces/default/tables/kinds", header)
-                            .body())
-                    .contains("\"current-snapshot-id\":" + shown + ",");
-        }
-        assertThat(versionOf(load(first, "kinds"))).isEqualTo(shown);
-
-        long brief = setLag(table, "PT1S");
-        Served.await("another kind has moved on", () -> second.get(
-                        "/iceberg/v1/manifests/namespaces/default/tables/kinds", "Ledgerline-Engine: spark")
-                .body()
-                .contains("\"current-snapshot-id\":" + brief + ","));
-        setLag(table, "PT1H");
-        assertThat(versionOf(load(first, "kinds"))).isGreaterThanOrEqualTo(brief);
     }
 
     @Test

@@ -3,7 +3,6 @@ package dev.ledgerline.spark.transaction.provenance;
 import dev.ledgerline.spark.Source;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
-import org.apache.commons.collections4.map.LRUMap;
 import org.jspecify.annotations.Nullable;
 
 /** Where this application has written rows that it read from one table: to files, or to other tables. Thread-safe. */
@@ -74,14 +72,6 @@ public final class Copies {
 
     private final List<Copy> copies = new ArrayList<>();
 
-    /** The last places that Spark has filled anew, with whatever rows. */
-    private final Set<Source.Stored> filledAnew = Collections.newSetFromMap(new LRUMap<>(MOST_KEPT));
-
-    /** Whether all that these places hold of the table is known. */
-    public synchronized boolean sawFilled(Collection<Source.Stored> places) {
-        return filledAnew.containsAll(places);
-    }
-
     /** The rows of {@code look} have just been read, and written to {@code place}. */
     synchronized void made(Source.Stored place, Look look) {
         copies.removeIf(copy -> copy.isRefused() && copy.place.equals(place));
@@ -118,7 +108,6 @@ public final class Copies {
         List<Copy> sources = copies.stream().filter(copy -> copy.isIn(from)).toList();
         if (to.isReplaced()) {
             copies.removeIf(copy -> to.place().holds(copy.place));
-            filledAnew.add(to.place());
         }
         for (Copy source : sources) {
             if (source.isSuspected()) {

@@ -44,6 +44,7 @@ public record Look(
 
     public boolean mayHaveGivenAnyOf(Set<String> names) {
         return columns == null
+                || names.contains(Source.Listed.ANY_COLUMN)
                 || columns.stream().anyMatch(column -> names.stream().anyMatch(column::equalsIgnoreCase));
     }
 

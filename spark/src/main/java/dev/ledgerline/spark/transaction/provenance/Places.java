@@ -34,7 +34,6 @@ import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
-import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.streaming.sources.MemoryPlan;
@@ -54,19 +53,13 @@ public final class Places {
 
     static List<Source.Stored> readBy(LogicalPlan leaf) {
         if (leaf instanceof LogicalRelation read) {
-            return read.relation() instanceof HadoopFsRelation files ? of(files) : List.of(Source.Stored.ELSEWHERE);
+            return read.relation() instanceof HadoopFsRelation files ? of(files) : List.of(Source.Stored.UNKNOWN);
         } else if (leaf instanceof DataSourceV2Relation read) {
             return List.of(of(read.table()));
         } else if (leaf instanceof MemoryPlan streamed) {
             return List.of(of(streamed.sink()));
         }
-        return leaf instanceof HiveTableRelation ? List.of(Source.Stored.ELSEWHERE) : List.of();
-    }
-
-    /** Those in which a program can have put rows without Spark's knowledge. */
-    public static Stream<Source.Stored> foreign(LogicalPlan leaf) {
-        return readBy(leaf).stream()
-                .filter(place -> leaf instanceof LogicalRelation || place.equals(Source.Stored.ELSEWHERE));
+        return leaf instanceof HiveTableRelation ? List.of(Source.Stored.UNKNOWN) : List.of();
     }
 
     /** One file stands for all of its folder. */
@@ -83,7 +76,7 @@ public final class Places {
     /** Empty if that is not known, as for a {@code foreachBatch}. */
     static Optional<Source.Stored> sinkOf(IncrementalExecution batch) {
         if (batch.logical() instanceof WriteToMicroBatchDataSource write) {
-            return Optional.of(of(write.table()));
+            return Optional.of(of(write.table())).filter(place -> !place.equals(Source.Stored.UNKNOWN));
         } else if (batch.logical() instanceof WriteToMicroBatchDataSourceV1 write) {
             return Optional.of(SINK_IN_A_FOLDER.matcher(write.sink().toString()))
                     .filter(Matcher::matches)
@@ -103,11 +96,10 @@ public final class Places {
             boolean isReplaced = target.table() instanceof Staged
                     || (write instanceof OverwriteByExpression overwrite
                             && overwrite.deleteExpr().equals(Literal.TrueLiteral()));
-            Source.Stored place = of(target.table());
-            return Optional.of(new Destination(place, isReplaced && !place.equals(Source.Stored.ELSEWHERE)));
+            return Optional.of(new Destination(of(target.table()), isReplaced));
         }
-        return command instanceof DataWritingCommand || command instanceof SaveIntoDataSourceCommand
-                ? Optional.of(new Destination(Source.Stored.ELSEWHERE, false))
+        return command instanceof DataWritingCommand
+                ? Optional.of(new Destination(Source.Stored.UNKNOWN, false))
                 : Optional.empty();
     }
 
@@ -133,7 +125,7 @@ public final class Places {
         } else if (table instanceof MemorySink) {
             return new Source.Stored("memory " + System.identityHashCode(table));
         }
-        return table instanceof RowLevelOperationTable target ? of(target.table()) : Source.Stored.ELSEWHERE;
+        return table instanceof RowLevelOperationTable target ? of(target.table()) : Source.Stored.UNKNOWN;
     }
 
     public static Source.Stored of(TableRef table) {

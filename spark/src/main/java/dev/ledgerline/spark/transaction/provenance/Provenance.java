@@ -52,7 +52,6 @@ import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SQLExecutionRDD;
 import org.apache.spark.sql.execution.datasources.FileScanRDD;
-import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDDPartition;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -60,7 +59,6 @@ import org.apache.spark.sql.execution.datasources.v2.StreamingDataSourceV2ScanRe
 import org.apache.spark.sql.execution.streaming.runtime.IncrementalExecution;
 import org.apache.spark.sql.execution.streaming.runtime.StreamExecution;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd;
-import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionStart;
 import org.apache.spark.storage.RDDInfo;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
@@ -94,7 +92,7 @@ public final class Provenance extends SparkListener {
         }
     }
 
-    private final Programs programs = new Programs();
+    private final Map<Source.Stored, TableMemory> memories = new ConcurrentHashMap<>();
     private final Map<Integer, Set<Source>> sourcesByRdd = new ConcurrentHashMap<>();
 
     private final CachedQueries caches = new CachedQueries();
@@ -104,7 +102,6 @@ public final class Provenance extends SparkListener {
     private final Map<String, List<RDDInfo>> lastJobByExecution = new HashMap<>();
 
     private final Map<String, String> streamByExecution = new HashMap<>();
-    private final Map<Long, String> tagsByExecution = new HashMap<>();
 
     /** By a stream's id, where the code of its foreachBatch has written the running batch. */
     private final Map<String, Set<Source.Stored>> filledByBatch = new ConcurrentHashMap<>();
@@ -113,7 +110,6 @@ public final class Provenance extends SparkListener {
 
     /** Comes before any scan of the table. One that is planned outside an execution will end unannounced. */
     public static void watch(TableRef table, @Nullable String where, @Nullable Set<String> columns) {
-        RunningStatement.find().ifPresent(statement -> running().frames().note(statement.logical()));
         TableMemory memory = memory(table);
         memory.scanning(
                 table.version(), Source.Way.DRIVER, NamedExpression.newExprId().id());
@@ -133,19 +129,14 @@ public final class Provenance extends SparkListener {
     }
 
     public static TableMemory memory(TableRef table) {
-        return running().memoryOf(table);
-    }
-
-    private static Program running() {
-        SparkSession session = SparkSession.active();
-        return of(session.sparkContext()).programs.running(session);
+        return of(SparkSession.active().sparkContext()).memoryOf(table);
     }
 
     /** With every read that has ended, and that of the micro-batch whose code runs on this thread. */
     public static TableMemory memoryUpToNow(TableRef table) {
         TableMemory memory = memory(table);
-        SparkContext spark = SparkSession.active().sparkContext();
-        if (of(spark).mayHaveRead(running(), table)) {
+        if (memory.isScanned()) {
+            SparkContext spark = SparkSession.active().sparkContext();
             catchUp(spark);
             RunningStatement.enclosingBatch().ifPresent(batch -> streamedBy(batch).stream()
                     .filter(table::isSameTable)
@@ -155,10 +146,8 @@ public final class Provenance extends SparkListener {
         return memory;
     }
 
-    /** Spark Connect plans the scan of a {@code cache()} on a thread that names no client. */
-    private boolean mayHaveRead(Program program, TableRef table) {
-        return program.memoryOf(table).isScanned()
-                || programs.application().memoryOf(table).isScanned();
+    private TableMemory memoryOf(TableRef table) {
+        return memories.computeIfAbsent(Places.of(table), unused -> new TableMemory());
     }
 
     private static synchronized Provenance of(SparkContext spark) {
@@ -174,16 +163,13 @@ public final class Provenance extends SparkListener {
     public static Set<Source> of(QueryExecution query, TableRef target) {
         SparkContext spark = query.sparkSession().sparkContext();
         Provenance known = of(spark);
-        Program program = known.programs.running(query.sparkSession());
-        if (known.mayHaveRead(program, target)
+        if (known.memoryOf(target).isScanned()
                 && (readsRdds(query)
                         || Trees.nodes(query.normalized(), LeafNode.class).stream()
                                 .anyMatch(Provenance::isFromProgram))) {
             catchUp(spark);
         }
-        Set<Source> sources = known.sourcesOf(query, query.normalized());
-        sources.addAll(program.frames().framesIn(query.analyzed()));
-        return sources;
+        return known.sourcesOf(query, query.normalized());
     }
 
     /** With time travel, as the version that was then the newest. */
@@ -195,12 +181,12 @@ public final class Provenance extends SparkListener {
     }
 
     /** The VALUES of a statement have a line in its text. */
-    static boolean isFromProgram(LeafNode leaf) {
+    private static boolean isFromProgram(LeafNode leaf) {
         return leaf instanceof LocalRelation rows && rows.origin().line().isEmpty();
     }
 
-    private static long madeAt(LogicalPlan plan) {
-        return Trees.list(plan.output()).stream()
+    private static long madeAt(LeafNode leaf) {
+        return Trees.list(((LogicalPlan) leaf).output()).stream()
                 .mapToLong(column -> column.exprId().id())
                 .max()
                 .orElse(Long.MAX_VALUE);
@@ -246,11 +232,11 @@ public final class Provenance extends SparkListener {
             } else if (leaf instanceof DataSourceV2Relation relation && relation.table() instanceof ChangeTable feed) {
                 sources.add(feed.known().isTimeTravel() ? new Source.TimeTravel(feed.known()) : feed.known());
             } else if (leaf instanceof LogicalRDD rows) {
-                addSources(madeAt((LogicalPlan) leaf), rows.rdd(), sources);
+                addSources(madeAt(leaf), rows.rdd(), sources);
             } else if (leaf instanceof ExternalRDD<?> objects) {
-                addSources(madeAt((LogicalPlan) leaf), objects.rdd(), sources);
+                addSources(madeAt(leaf), objects.rdd(), sources);
             } else if (isFromProgram(leaf)) {
-                sources.add(new Source.Untraced(Source.Way.DRIVER, madeAt((LogicalPlan) leaf)));
+                sources.add(new Source.Untraced(Source.Way.DRIVER, madeAt(leaf)));
             } else if (places.isEmpty() && !(leaf instanceof CTERelationRef)) {
                 sources.add(new Source.Other());
             }
@@ -259,9 +245,10 @@ public final class Provenance extends SparkListener {
             sources.add(new Source.Other());
         }
         if (sources.stream().noneMatch(TableRef.class::isInstance)) {
-            sources.removeIf(Source.Step.class::isInstance);
+            sources.removeIf(source -> source instanceof Source.Step || source instanceof Source.Listed);
             return sources;
         }
+        ValueLists.takenBy(query).forEach(column -> sources.add(new Source.Listed(column)));
         if (leaves.size() > 1) {
             sources.add(Source.Step.COMBINED);
         }
@@ -374,7 +361,7 @@ public final class Provenance extends SparkListener {
         for (Source source : sources) {
             if (source instanceof TableRef table && !table.isTimeTravel()) {
                 for (Source.Way way : Source.Way.values()) {
-                    programs.application().memoryOf(table).add(Look.unannounced(way, table.version(), null, null));
+                    memoryOf(table).add(Look.unannounced(way, table.version(), null, null));
                 }
             }
         }
@@ -384,12 +371,8 @@ public final class Provenance extends SparkListener {
     public void onOtherEvent(SparkListenerEvent event) {
         if (event instanceof Mark mark) {
             mark.heard().countDown();
-        } else if (event instanceof SparkListenerSQLExecutionStart start) {
-            tagsByExecution.put(start.executionId(), start.jobTags().mkString(","));
         } else if (event instanceof SparkListenerSQLExecutionEnd end) {
             List<RDDInfo> lastJob = lastJobByExecution.remove(Long.toString(end.executionId()));
-            Program program = programs.of(
-                    end.qe().sparkSession(), Objects.toString(tagsByExecution.remove(end.executionId()), ""));
             if (end.executionFailure().isEmpty() && end.executionName().exists(MAKE_RDDS::contains)) {
                 // The plan has run, and gives the same RDD again.
                 note(
@@ -399,18 +382,16 @@ public final class Provenance extends SparkListener {
             }
             if (end.executionFailure().isEmpty() && end.qe().analyzed().exists(Command.class::isInstance)) {
                 for (LogicalPlan step : Trees.nodes(end.qe().normalized(), LogicalPlan.class)) {
-                    Places.writtenBy(step).ifPresent(destination -> noteCopies(program, end, step, destination));
+                    Places.writtenBy(step).ifPresent(destination -> noteCopies(end, step, destination));
                     Variables.setBy(end.qe(), step)
-                            .forEach(
-                                    variable -> noteCopies(program, end, step, new Places.Destination(variable, true)));
-                    Places.emptiedBy(step)
-                            .ifPresent(place -> program.memories().values().forEach(memory -> memory.copies()
-                                    .emptied(place)));
+                            .forEach(variable -> noteCopies(end, step, new Places.Destination(variable, true)));
+                    Places.emptiedBy(step).ifPresent(place -> memories.values()
+                            .forEach(memory -> memory.copies().emptied(place)));
                 }
             }
             if (end.executionFailure().isEmpty() && end.qe() instanceof IncrementalExecution batch) {
                 for (TableRef read : streamedBy(batch)) {
-                    program.memoryOf(read).copies().streamed(batch.queryId(), filledBy(batch, read), read.version());
+                    memoryOf(read).copies().streamed(batch.queryId(), filledBy(batch, read), read.version());
                 }
                 filledByBatch.remove(batch.queryId().toString());
             }
@@ -418,15 +399,9 @@ public final class Provenance extends SparkListener {
                 boolean isCollected = end.executionName().exists(COLLECT.asMatchPredicate()::test);
                 for (Source source : handedOver(end)) {
                     if (source instanceof TableRef table) {
-                        // Does nothing unless the scan was planned for nobody, as that of a client's cache is.
-                        program.memoryOf(table)
-                                .scanning(
-                                        table.version(),
-                                        Source.Way.DRIVER,
-                                        madeAt(end.qe().analyzed()));
-                        program.memoryOf(table).add(Scans.look(end.qe(), table, isCollected));
+                        memoryOf(table).add(Scans.look(end.qe(), table, isCollected));
                     } else if (source instanceof Source.Stored place) {
-                        program.memories().values().forEach(memory -> memory.collectedFrom(place));
+                        memories.values().forEach(memory -> memory.collectedFrom(place));
                     }
                 }
             }
@@ -434,11 +409,8 @@ public final class Provenance extends SparkListener {
         }
     }
 
-    private void noteCopies(
-            Program program, SparkListenerSQLExecutionEnd end, LogicalPlan write, Places.Destination destination) {
-        // Such a command keeps its query out of its children.
-        Set<Source> sources =
-                sourcesOf(end.qe(), write instanceof SaveIntoDataSourceCommand save ? save.query() : write);
+    private void noteCopies(SparkListenerSQLExecutionEnd end, LogicalPlan write, Places.Destination destination) {
+        Set<Source> sources = sourcesOf(end.qe(), write);
         List<Source.Stored> from = Source.Stored.among(sources);
         List<Source.Untraced> frames = sources.stream()
                 .flatMap(source -> source instanceof Source.Untraced rows && rows.way() == Source.Way.DRIVER
@@ -451,7 +423,7 @@ public final class Provenance extends SparkListener {
                     .computeIfAbsent(stream, unused -> ConcurrentHashMap.newKeySet())
                     .add(destination.place());
         }
-        program.memories().forEach((table, memory) -> {
+        memories.forEach((table, memory) -> {
             if (!table.equals(destination.place())) {
                 memory.copies().passedOn(from, destination);
                 memory.stored(frames, destination.place());
@@ -461,7 +433,7 @@ public final class Provenance extends SparkListener {
             if (!Places.of(table).equals(destination.place())) {
                 // A condition on an earlier version may name other columns.
                 String where = table.isTimeTravel() ? null : Scans.where(end.qe(), table);
-                program.memoryOf(table)
+                memoryOf(table)
                         .copies()
                         .made(destination.place(), Look.unannounced(Source.Way.DRIVER, table.version(), where, null));
             }

@@ -28,11 +28,10 @@ public record OtherTables(int count, int busy, int idle, int overdue) {
     static final String FIRST_FILE = "first-0";
 
     private static final TableDefinition DEFINITION = TableDefinition.of(
-                    IntStream.range(0, 10)
-                            .mapToObj(i -> Field.of("c" + i, DataType.Primitive.LONG))
-                            .toList(),
-                    List.of())
-            .requiringFiles(false);
+            IntStream.range(0, 10)
+                    .mapToObj(i -> Field.of("c" + i, DataType.Primitive.LONG))
+                    .toList(),
+            List.of());
     private static final int OVERDUE_COMMITS = 8;
     private static final int WRITERS = 16;
 

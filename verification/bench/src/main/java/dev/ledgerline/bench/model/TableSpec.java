@@ -136,8 +136,7 @@ public record TableSpec(
         }
         return TableDefinition.of(
                         fields, partitionColumns().stream().map(Column::name).toList())
-                .withKeyColumns(Stream.ofNullable(keyColumn()).map(Column::name).toList())
-                .requiringFiles(false);
+                .withKeyColumns(Stream.ofNullable(keyColumn()).map(Column::name).toList());
     }
 
     /** In the schema's order. {@link Layout#NESTED} adds its depot at the end. */

@@ -1,6 +1,7 @@
 package dev.ledgerline.bench.synth;
 
 import dev.ledgerline.api.schema.TableDefinition;
+import dev.ledgerline.api.schema.TableProperties;
 import dev.ledgerline.bench.Threads;
 import dev.ledgerline.bench.model.Arrivals;
 import dev.ledgerline.bench.model.Column;
@@ -108,7 +109,10 @@ public final class Synthesizer {
     }
 
     private void write(Crew crew, Store root, String name, Duration retention, Resources resources) {
-        TableDefinition definition = table.spec().definition().withRetention(retention);
+        TableDefinition definition = table.spec()
+                .definition()
+                .withRetention(retention)
+                .withProperties(Map.of(TableProperties.REQUIRE_FILES, "false"));
         TableSeeder seeder = TableSeeder.create(root, resources, name, definition, createdAt);
         Store folder = Catalog.placementOf(root, name).folder(root);
         crew.begin(folder, job(), seeder.bornSlot());

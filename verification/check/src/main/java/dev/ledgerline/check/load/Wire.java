@@ -20,7 +20,6 @@ final class Wire {
     static String table(Duration retention) {
         ObjectNode table =
                 JSON.createObjectNode().put("checkpointInterval", 100).put("retention", retention.toString());
-        table.putObject("properties").put("requireFiles", "false");
         table.putArray("partitionBy").add("event_date");
         table.putArray("keyColumns").add(Column.PARCEL_ID.field());
         ArrayNode schema = table.putArray("schema");

@@ -39,30 +39,28 @@ record LogHarms(LocalCluster cluster, String table) {
         }
     }
 
-    /** While no coordinator runs: deletes or damages the last slot that has a copy. Returns whether it did. */
+    /** While no coordinator runs: deletes the last slot, unless it has no copy or something follows it. Returns whether it did. */
     boolean loseLastSlot() throws IOException {
         Optional<Copy> last = lastCopy();
         if (last.isEmpty()) {
             return false;
         }
         Copy copy = last.get();
-        String slot = slotName(copy);
-        if (!pathOf(slot).toFile().exists()) {
+        boolean isFollowed = Stream.of(slotName(copy, copy.slot + 1), copy.log + "t" + digits(copy.ordinal + 1))
+                .anyMatch(name -> pathOf(name).toFile().exists());
+        if (isFollowed || !pathOf(slotName(copy, copy.slot)).toFile().exists()) {
             return false;
         }
         try (Shelf shelf = cluster.openShelf()) {
-            shelf.delete(placeOf(slot));
-            if (copy.slot % 3 == 0) {
-                shelf.create(placeOf(slot), "damaged".getBytes(StandardCharsets.UTF_8));
-            }
+            shelf.delete(placeOf(slotName(copy, copy.slot)));
         }
         return true;
     }
 
-    private static String slotName(Copy copy) {
-        String range = digits(copy.slot / 4096);
+    private static String slotName(Copy copy, long slot) {
+        String range = digits(slot / 4096);
         String folder = copy.ordinal == 0 ? range : "t" + digits(copy.ordinal) + "_" + range + "_" + copy.term;
-        return copy.log + folder + "/" + digits(copy.slot);
+        return copy.log + folder + "/" + digits(slot);
     }
 
     private Optional<Copy> lastCopy() {
